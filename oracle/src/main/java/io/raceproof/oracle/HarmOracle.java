@@ -1,8 +1,5 @@
 package io.raceproof.oracle;
 
-import io.raceproof.oracle.harm.SurplusAmounts;
-import io.raceproof.oracle.outcome.OutsideCall;
-import io.raceproof.protocol.event.Completion;
 import io.raceproof.oracle.anomaly.Acceptance;
 import io.raceproof.oracle.anomaly.Comparison;
 import io.raceproof.oracle.anomaly.Context;
@@ -27,14 +24,17 @@ import io.raceproof.oracle.harm.Remedies;
 import io.raceproof.oracle.harm.Reversals;
 import io.raceproof.oracle.harm.SplitClaims;
 import io.raceproof.oracle.harm.SupersededRecords;
+import io.raceproof.oracle.harm.SurplusAmounts;
 import io.raceproof.oracle.harm.TimedLimits;
 import io.raceproof.oracle.harm.Violation;
 import io.raceproof.oracle.harm.WriteCycles;
 import io.raceproof.oracle.outcome.Cell;
 import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.oracle.outcome.Observer;
+import io.raceproof.oracle.outcome.OutsideCall;
 import io.raceproof.oracle.outcome.Tokens;
 import io.raceproof.protocol.config.Declarations;
+import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Site;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -127,8 +127,7 @@ public final class HarmOracle {
       public Judgment judgeUnmasked(Set<Cell> cells) {
         return judgeComparison(
             compareMasked(
-                context.withObserver(context.observer().withUnmaskedCells(cells)),
-                suspect));
+                context.withObserver(context.observer().withUnmaskedCells(cells)), suspect));
       }
     };
   }

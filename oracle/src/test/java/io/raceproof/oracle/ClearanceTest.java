@@ -2,13 +2,6 @@ package io.raceproof.oracle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.raceproof.protocol.config.ResourceDeclaration;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Locale;
-import java.util.Set;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -117,7 +117,9 @@ final class DoubleChargeScenarios {
                 return "refused";
               }
               client.increment("brief:submitted:o1", 1);
-              return client.evaluate("wallet:w1", "debit", DoubleChargeScenarios::debitBalance) ? "paid" : "no funds";
+              return client.evaluate("wallet:w1", "debit", DoubleChargeScenarios::debitBalance)
+                  ? "paid"
+                  : "no funds";
             });
   }
 
@@ -198,7 +200,8 @@ final class DoubleChargeScenarios {
   }
 
   private static ModelScenario createUsageBucket(List<String> amounts, long quota) {
-    return ModelScenario.createTwin(amounts + " units are added to a minute's usage, up to " + quota)
+    return ModelScenario.createTwin(
+            amounts + " units are added to a minute's usage, up to " + quota)
         .withRequests(
             "/use?customer=c1&units=",
             amounts,

@@ -21,7 +21,8 @@ class DoubleChargeTest {
 
   @Test
   void doesNotClaimThatATimedOutCallWasAccepted() {
-    assertThat(DoubleChargeScenarios.createTimedOutCharge("/charges", "").judgeAllInterleavings(false))
+    assertThat(
+            DoubleChargeScenarios.createTimedOutCharge("/charges", "").judgeAllInterleavings(false))
         .filteredOn(Judgment.Harmful.class::isInstance)
         .isNotEmpty()
         .allSatisfy(

@@ -132,7 +132,8 @@ final class ModelScenario {
     HarmOracle oracle =
         new HarmOracle(
             laboratory.createTrial(ordered, contestedKey),
-            added.withFallback(new Declarations(dependencies, resources, invariants, Duration.ofSeconds(60))),
+            added.withFallback(
+                new Declarations(dependencies, resources, invariants, Duration.ofSeconds(60))),
             laboratory);
     return laboratory.listInterleavings(firstSteps).stream().map(oracle::judgeRun).toList();
   }

@@ -49,13 +49,15 @@ class RemedyTest {
       if (remedy.contains("kind: query")) {
         assertAnswers(remedy, judge.apply(declareCall(remedy, Dependency.Kind.QUERY)));
       }
-      assertThat(remedy).containsAnyOf("resources: [", "dependencies: [", "invariants: [", "wait for");
+      assertThat(remedy)
+          .containsAnyOf("resources: [", "dependencies: [", "invariants: [", "wait for");
     }
   }
 
   @Test
   void undeclaredCallAsksForItsDependency() {
-    assertThat(listRemedies(DoubleChargeScenarios.createUndeclaredCall().judgeAllInterleavings(false)))
+    assertThat(
+            listRemedies(DoubleChargeScenarios.createUndeclaredCall().judgeAllInterleavings(false)))
         .singleElement()
         .asString()
         .startsWith("dependencies: [");
@@ -101,7 +103,10 @@ class RemedyTest {
   private static Declarations declareKeys(String remedy, ResourceDeclaration.Kind kind) {
     return new Declarations(
         List.of(),
-        KEYS.matcher(remedy).results().map(keys -> new ResourceDeclaration(new Glob(keys.group(1)), kind)).toList(),
+        KEYS.matcher(remedy)
+            .results()
+            .map(keys -> new ResourceDeclaration(new Glob(keys.group(1)), kind))
+            .toList(),
         List.of());
   }
 

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 
 /**
  * Replays a kept candidate again once a declaration, a catalog entry or a reader that its verdict
- * rests on has changed.
+ * rests on has changed. Repeats an undecided rerun once production has a new reader.
  */
 final class RetryService implements ReaderRegistry {
   /** Leaves sandboxes for new races when a change affects many findings. */
@@ -41,6 +41,8 @@ final class RetryService implements ReaderRegistry {
    * one retry of it.
    */
   private Map<BlobId, Integer> comparedCounts = new HashMap<>();
+
+  private final UndecidedReruns undecidedReruns = new UndecidedReruns();
 
   RetryService(StateAccess access, NodeService nodes) {
     this.access = access;
@@ -68,7 +70,19 @@ final class RetryService implements ReaderRegistry {
     return cursorsByCollector.getOrDefault(collectorId, 0L);
   }
 
+  private synchronized int countSites() {
+    return sites.size();
+  }
+
   void enqueueRetries() throws IOException {
+    int siteCount = countSites();
+    List<String> reportIds =
+        access.callLocked(
+            state ->
+                undecidedReruns.selectDue(state, siteCount, access.getTime(), MAX_QUEUED_RETRIES));
+    if (!reportIds.isEmpty()) {
+      access.commitCommand(new StateCommand.EnqueueReruns(reportIds, access.getTime()));
+    }
     List<KeptCandidate> idle = new ArrayList<>();
     List<KeptCandidate> queued = new ArrayList<>();
     access.forEachLocked(

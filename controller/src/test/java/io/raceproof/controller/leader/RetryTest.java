@@ -100,6 +100,26 @@ class RetryTest {
   }
 
   @Test
+  void newReaderRepeatsAnUndecidedRerunAfterAGrowingDelay() throws IOException {
+    leader.replayWitness(witness, HIGH);
+    reportSite(1, "order:{}");
+    leader.reportWorker(TestLeader.WORKER, 2);
+    completeRerun(QUESTION);
+
+    reportSite(2, "wallet:{}");
+    completeRerun(QUESTION);
+    reportSite(3, "wallet:{}");
+    assertNoJob();
+    for (int second = 0; second < 10; second++) {
+      leader.reportWorker(TestLeader.WORKER, 2);
+      leader.advanceSeconds(1);
+    }
+    completeRerun(Samples.REFUTED);
+
+    assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.FIXED);
+  }
+
+  @Test
   void changedCatalogEntryReplaysAnInconclusiveCandidate() throws IOException {
     leader.replayWitness(witness, QUESTION);
     leader.reportWorker(TestLeader.WORKER, 2);
@@ -170,6 +190,14 @@ class RetryTest {
     leader.completeJob(job, verdict);
     assertNoJob();
     return job.decodeCandidate();
+  }
+
+  private void completeRerun(Verdict verdict) throws IOException {
+    leader.advanceSeconds(1);
+    ReplayJob job = leader.leaseJob();
+    assertThat(job.bundle()).isNotNull();
+    leader.completeJob(job, verdict);
+    assertNoJob();
   }
 
   private void assertNoJob() throws IOException {

@@ -1,8 +1,8 @@
 package io.raceproof.oracle.anomaly;
 
-import io.raceproof.oracle.outcome.OutsideCall;
 import io.raceproof.oracle.outcome.Cell;
 import io.raceproof.oracle.outcome.Observation;
+import io.raceproof.oracle.outcome.OutsideCall;
 import io.raceproof.oracle.outcome.Tokens;
 import io.raceproof.protocol.event.Site;
 import java.util.Collections;
@@ -55,7 +55,9 @@ public final class Phrases {
             .distinct()
             .collect(Collectors.joining(" or "));
     return describeCell(cell)
-        + (cell.element() == null ? " ends as " : cell.isState() ? " occurs " : describeAcceptance(comparison))
+        + (cell.element() == null
+            ? " ends as "
+            : cell.isState() ? " occurs " : describeAcceptance(comparison))
         + describeValue(cell, suspect)
         + (expected.isEmpty() ? "" : " instead of " + expected);
   }

@@ -94,9 +94,9 @@ public record DoubleWins(Comparison comparison, List<Refusal> refusals) {
                                 comparison.haveSamePattern(
                                     seeded.getKey(), comparison.findConcreteKey(cell)))
                     || (comparison
-                        .getSuspect()
-                        .streamWrites(cell)
-                        .allMatch(write -> write.getType() == AccessType.INCREMENT)
+                            .getSuspect()
+                            .streamWrites(cell)
+                            .allMatch(write -> write.getType() == AccessType.INCREMENT)
                         && !marksRepeat(cell)));
     return checked.stream().anyMatch(counts)
         && ((checked.stream().allMatch(new Healing(comparison)::expiresInTime)
@@ -111,7 +111,9 @@ public record DoubleWins(Comparison comparison, List<Refusal> refusals) {
   private boolean marksRepeat(Cell counter) {
     return comparison.listActors().size() == 2
         && comparison.getSoloRun(0).listDifferences(comparison.getSoloRun(1)).isEmpty()
-        && comparison.streamActors().allMatch(actor -> comparison.getInputs().collectOwnWords(actor).isEmpty())
+        && comparison
+            .streamActors()
+            .allMatch(actor -> comparison.getInputs().collectOwnWords(actor).isEmpty())
         && "1".equals(comparison.getSoloRun(0).getValue(counter))
         && !isLasting(counter);
   }

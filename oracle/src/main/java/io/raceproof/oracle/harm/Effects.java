@@ -141,7 +141,12 @@ public record Effects(Comparison comparison) {
   private Violation addDoubt(Violation violation, OutsideCall surplus, List<OutsideCall> repeats) {
     Observation suspect = comparison.getSuspect();
     String remedy = Remedies.declareCell(comparison, suspect.getCell(surplus));
-    if (repeats.stream().filter(call -> !call.presumedAccepted()).map(Effects::classifyReply).distinct().count() > 1) {
+    if (repeats.stream()
+            .filter(call -> !call.presumedAccepted())
+            .map(Effects::classifyReply)
+            .distinct()
+            .count()
+        > 1) {
       return violation.withDoubt(
           "the replies differ, so one may be a refusal",
           "wait for an occurrence with equal replies");

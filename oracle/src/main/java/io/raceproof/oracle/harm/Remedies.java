@@ -1,15 +1,15 @@
 package io.raceproof.oracle.harm;
 
-import java.util.stream.Collectors;
-import java.util.Set;
-import java.util.List;
-import java.util.LinkedHashSet;
-import java.util.Collections;
-import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.oracle.anomaly.Comparison;
 import io.raceproof.oracle.outcome.Cell;
+import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.oracle.outcome.Tokens;
 import io.raceproof.protocol.event.KeyPattern;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** The declarations that decide an undecided run. */
 public final class Remedies {

@@ -39,7 +39,9 @@ public record SurplusAmounts(Comparison comparison) {
   private boolean isLastingSurplus(Cell cell) {
     return comparison.getInputs().belongsToEntity(cell)
         && comparison.getSeed().getValue(cell) != null
-        && comparison.streamSerialRuns().noneMatch(run -> run.agreesOn(cell, comparison.getSuspect()))
+        && comparison
+            .streamSerialRuns()
+            .noneMatch(run -> run.agreesOn(cell, comparison.getSuspect()))
         && !comparison.getContext().isDeclared(cell, ResourceDeclaration.Kind.BOOKKEEPING)
         && !new Healing(comparison).expiresInTime(cell);
   }
@@ -50,7 +52,9 @@ public record SurplusAmounts(Comparison comparison) {
    */
   private boolean addsOnlyWhenInterleaved(Cell cell, int actor) {
     Observation suspect = comparison.getSuspect();
-    return findSurplus(cell).filter(amount -> amount.abs().compareTo(BigDecimal.ONE) > 0).isPresent()
+    return findSurplus(cell)
+            .filter(amount -> amount.abs().compareTo(BigDecimal.ONE) > 0)
+            .isPresent()
         && suspect
             .streamWrites(cell)
             .anyMatch(
@@ -80,7 +84,8 @@ public record SurplusAmounts(Comparison comparison) {
   private Optional<String> findConsequence(Cell cell, int actor) {
     int other = 1 - actor;
     List<Cell> transferred = listTornNumbers(actor, other);
-    boolean repeated = new Amounts(comparison, cell, other).findSoloDelta().equals(findSurplus(cell));
+    boolean repeated =
+        new Amounts(comparison, cell, other).findSoloDelta().equals(findSurplus(cell));
     if (!repeated && transferred.isEmpty()) {
       return Optional.empty();
     }

@@ -58,7 +58,8 @@ public final class Observation {
       StoreState seed,
       @Nullable MaskedValues maskedValues) {
     Settings withMasks(Set<Cell> unmasked, MaskedValues values) {
-      return new Settings(declarations, laboratory, unmasked, accumulatedTtlKeys, acceptsTimeouts, seed, values);
+      return new Settings(
+          declarations, laboratory, unmasked, accumulatedTtlKeys, acceptsTimeouts, seed, values);
     }
 
     private List<OutsideCall> listCalls(Run run) {
@@ -366,8 +367,7 @@ public final class Observation {
       }
       items.add(new Item(Cell.Kind.STATE, entry.key(), leaves));
     }
-    for (OutsideCall call :
-        OutsideCall.selectAccepted(settings.listCalls(run))) {
+    for (OutsideCall call : OutsideCall.selectAccepted(settings.listCalls(run))) {
       items.add(
           new Item(
               call.effect() == null ? Cell.Kind.CALL : Cell.Kind.EFFECT,

@@ -1,8 +1,8 @@
 package io.raceproof.oracle.outcome;
 
-import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.config.Dependency;
+import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.http.HttpHeader;
@@ -49,7 +49,8 @@ public record OutsideCall(
         Dependency effect = dependency.orElseThrow();
         boolean timedOut = step.event().operation().completion() == Completion.TIMED_OUT;
         calls.add(
-            new OutsideCall(index, step, effect, acceptsTimeouts && timedOut && effect.repeatable()));
+            new OutsideCall(
+                index, step, effect, acceptsTimeouts && timedOut && effect.repeatable()));
       } else if (kind == Dependency.Kind.OPAQUE && !Messages.hasSafeMethod(step.event())) {
         calls.add(new OutsideCall(index, step, null, /* presumedAccepted= */ false));
       }
@@ -65,12 +66,13 @@ public record OutsideCall(
     Set<String> idempotencyKeys = new HashSet<>();
     List<OutsideCall> accepted = new ArrayList<>();
     for (OutsideCall call : calls) {
-      if ((call.presumedAccepted || Messages.decodeResponse(call.getEvent())
-              .filter(
-                  response ->
-                      response.status() / 100 == 2
-                          || response.status() == HttpURLConnection.HTTP_SEE_OTHER)
-              .isPresent())
+      if ((call.presumedAccepted
+              || Messages.decodeResponse(call.getEvent())
+                  .filter(
+                      response ->
+                          response.status() / 100 == 2
+                              || response.status() == HttpURLConnection.HTTP_SEE_OTHER)
+                  .isPresent())
           && call.findIdempotencyKey().map(idempotencyKeys::add).orElse(true)) {
         accepted.add(call);
       }

@@ -117,7 +117,8 @@ public final class Planner {
 
   /**
    * Plans the pair with each related trace that wrote the contested key while both were running,
-   * with an insert that overtook it, with the second worker of a requeued task, or with the parallel branches that overlapped it.
+   * with an insert that overtook it, with the second worker of a requeued task, or with the
+   * parallel branches that overlapped it.
    */
   public List<ReplayPlan> planFurtherActors() {
     if (first.position().traceId() == second.position().traceId()) {
@@ -129,9 +130,11 @@ public final class Planner {
     }
     if (witness.anomaly() == Anomaly.NONE) {
       return new OvertakenInserts(recording, getContested())
-          .findActors(first, second)
-          .or(() -> new RequeuedWork(recording, getContested()).findActors(first, second))
-          .map(this::createPlan).stream().toList();
+              .findActors(first, second)
+              .or(() -> new RequeuedWork(recording, getContested()).findActors(first, second))
+              .map(this::createPlan)
+              .stream()
+              .toList();
     }
     List<Event> roots = listRoots();
     Set<Site> thirdSites = new HashSet<>();

@@ -15,7 +15,9 @@ import java.util.stream.Stream;
  * it. No two of them do harm alone.
  */
 record RequeuedWork(Recording recording, Resource contested) {
-  /** {@code read} is the sweep's check of the contested key, and {@code write} the first worker's. */
+  /**
+   * {@code read} is the sweep's check of the contested key, and {@code write} the first worker's.
+   */
   Optional<ActorSet> findActors(Event read, Event write) {
     Trace sweep = recording.getTrace(read.position().traceId());
     Trace worker = recording.getTrace(write.position().traceId());

@@ -36,6 +36,7 @@ final class Clearance {
   private Verdict.@Nullable Inconclusive firstDoubt;
   private Verdict.@Nullable Benign benign;
   private @Nullable String foreignKey;
+  private boolean coverageGap;
 
   Clearance(
       RunContext context, Runner runner, ReferenceRuns references, Exploration.Options options) {
@@ -79,6 +80,7 @@ final class Clearance {
     Optional<Verdict.Inconclusive> gap = findCoverageGap();
     if (gap.isPresent()) {
       checkFreshProcesses();
+      coverageGap = true;
       return gap.get();
     }
     if (benign != null) {
@@ -90,6 +92,11 @@ final class Clearance {
             : "The only harm comes from the conflict on "
                 + foreignKey
                 + ", which is another finding");
+  }
+
+  /** Whether the verdict is undecided only because the runs did not repeat the recorded work. */
+  boolean hasOnlyCoverageGap() {
+    return coverageGap;
   }
 
   /** A process that has remembered a refusal gives it in every later run, and these then agree. */

@@ -67,6 +67,11 @@ final class Exploration {
     return harmfulSchedule;
   }
 
+  /** Whether {@link #explore} found no harm and no doubt, but the actors omitted recorded work. */
+  boolean lacksOnlyWork() {
+    return clearance.hasOnlyCoverageGap() && !judge.hasRejectedProof();
+  }
+
   private void prepareProcesses() throws IOException {
     if (options.reuse == ProcessReuse.WARM
         && plan.recording().hasBorrowedEvents()

@@ -306,12 +306,14 @@ public final class Prover {
       }
       Optional<CheckedCounter> counter = CheckedCounter.find(plan);
       CheckedCounter.Limit limit = options.goal().limit();
-      Exploration exploration =
-          new Exploration(
-              counter.isPresent() && limit != null
-                  ? counter.get().startFrom(context, limit.value())
-                  : context,
-              options);
+      RunContext start =
+          counter.isPresent() && limit != null
+              ? counter.get().startFrom(context, limit.value())
+              : context;
+      if (!options.recordedBuild()) {
+        return new SampledRerun(start, options).explore();
+      }
+      Exploration exploration = new Exploration(start, options);
       Verdict verdict = exploration.explore();
       if (verdict instanceof Verdict.Confirmed) {
         lastHarmfulSchedule = exploration.getHarmfulSchedule();

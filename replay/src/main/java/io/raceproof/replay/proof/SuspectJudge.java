@@ -79,6 +79,10 @@ final class SuspectJudge {
     return verdict;
   }
 
+  boolean hasRejectedProof() {
+    return !rejections.isEmpty();
+  }
+
   /** Judges {@code suspect}, and records a doubt if it is undecided. */
   Optional<Proof> proveHarm(Schedule schedule, RunResult suspect) throws IOException {
     if (trial == null) {

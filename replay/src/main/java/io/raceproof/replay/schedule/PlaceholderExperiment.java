@@ -1,19 +1,16 @@
 package io.raceproof.replay.schedule;
 
-import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Protocol;
-import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.protocol.http.RecordedResponse;
 import io.raceproof.protocol.run.Run;
 import io.raceproof.protocol.run.RunStep;
 import io.raceproof.protocol.run.StoreState;
-import io.raceproof.protocol.run.StoredValue;
 import io.raceproof.stores.api.Placeholder;
 import io.raceproof.stores.api.ServerDriver;
 import io.raceproof.stores.api.StoreDrivers;
@@ -22,7 +19,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -85,7 +81,8 @@ public final class PlaceholderExperiment {
     Run control;
     try {
       for (int index = 0; index < VARIANT_COUNT; index++) {
-        Run variant = repetition.executeRun(listReplacements(placeholders, seed, index)).run();
+        Run variant =
+            repetition.executeRun(Placeholder.listReplacements(placeholders, seed, index)).run();
         if (!describePath(variant.steps()).equals(path)) {
           return;
         }
@@ -105,8 +102,7 @@ public final class PlaceholderExperiment {
       if (placeholder.alternatives().containsAll(List.of("0", "1"))) {
         copies.addAll(List.of("false", "true"));
       }
-      Stream.concat(
-              findValue(seed, placeholder.cell()).stream(), placeholder.alternatives().stream())
+      Stream.concat(placeholder.findValue(seed).stream(), placeholder.alternatives().stream())
           .flatMap(PlaceholderExperiment::splitTokens)
           .forEach(copies::add);
     }
@@ -140,47 +136,6 @@ public final class PlaceholderExperiment {
         .map(PlaceholderExperiment::describeOutput)
         .flatMap(PlaceholderExperiment::splitTokens)
         .toList();
-  }
-
-  private static List<StoreState.Entry> listReplacements(
-      List<Placeholder> placeholders, StoreState seed, int variantIndex) {
-    Map<Resource, StoreState.Entry> entries = new LinkedHashMap<>();
-    for (Placeholder placeholder : placeholders) {
-      Resource key = placeholder.cell().withoutField();
-      List<String> values = new ArrayList<>(placeholder.alternatives());
-      findValue(seed, placeholder.cell())
-          .filter(current -> values.size() > 1)
-          .ifPresent(values::remove);
-      Bytes field = Bytes.ofUtf8(placeholder.cell().field());
-      StoreState.Entry entry =
-          Stream.concat(entries.values().stream(), seed.entries().stream())
-              .filter(each -> each.key().equals(key))
-              .findFirst()
-              .orElseGet(
-                  () ->
-                      new StoreState.Entry(
-                          key,
-                          new StoredValue(
-                              field.isEmpty() ? StoredValue.Shape.SCALAR : StoredValue.Shape.FIELDS,
-                              List.of())));
-      List<StoredValue.Element> elements = new ArrayList<>(entry.value().elements());
-      elements.removeIf(element -> element.name().equals(field));
-      elements.add(
-          new StoredValue.Element(field, Bytes.ofUtf8(values.get(variantIndex % values.size()))));
-      entries.put(
-          key,
-          new StoreState.Entry(
-              key, new StoredValue(entry.value().shape(), elements), entry.ttlMillis()));
-    }
-    return List.copyOf(entries.values());
-  }
-
-  private static Optional<String> findValue(StoreState state, Resource cell) {
-    return state.findValue(cell).stream()
-        .flatMap(value -> value.elements().stream())
-        .filter(element -> element.name().toUtf8().equals(cell.field()))
-        .map(element -> element.value().toUtf8())
-        .findFirst();
   }
 
   private static List<String> describePath(List<RunStep> steps) {

@@ -12,7 +12,9 @@ import org.junit.jupiter.api.Test;
 
 class RequeuedWorkTest {
   private final TraceBuilder sweep =
-      new TraceBuilder(2, 2_000, 2_900).addAccess(2_100, APPEND, "queue", 7).addAccess(2_200, READ, "task:7", 0);
+      new TraceBuilder(2, 2_000, 2_900)
+          .addAccess(2_100, APPEND, "queue", 7)
+          .addAccess(2_200, READ, "task:7", 0);
   private final TraceBuilder firstWorker = createWorker(1, 1_000, "queue");
 
   @Test

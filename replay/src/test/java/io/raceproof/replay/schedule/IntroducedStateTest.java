@@ -8,6 +8,7 @@ import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.run.RunStep;
 import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.plan.TraceBuilder;
+import io.raceproof.stores.api.StateSample;
 import io.raceproof.stores.api.UnknownRead;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,7 +47,8 @@ class IntroducedStateTest {
                     "",
                     List.of(),
                     "",
-                    newColumn)))
+                    newColumn,
+                    StateSample.NONE)))
         .isEqualTo(expected);
   }
 }

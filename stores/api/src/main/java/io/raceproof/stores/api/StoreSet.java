@@ -375,22 +375,17 @@ public final class StoreSet implements Closeable {
   }
 
   private synchronized UnknownRead renameRead(ServerKey root, UnknownRead read) {
+    UnaryOperator<Resource> renaming = resource -> names.renameResource(root, resource);
     return new UnknownRead(
         read.command(),
-        names.renameResource(root, read.resource()),
+        renaming.apply(read.resource()),
         read.incidental(),
         read.reason(),
         read.remedy(),
-        read.placeholders().stream()
-            .map(
-                each ->
-                    new Placeholder(
-                        names.renameResource(root, each.cell()),
-                        each.alternatives(),
-                        each.copyRequired()))
-            .toList(),
+        read.placeholders().stream().map(each -> each.renameCell(renaming)).toList(),
         read.rowKey(),
-        read.mayBeNew());
+        read.mayBeNew(),
+        read.sample().renameResources(renaming));
   }
 
   /** Derives each server's seed on first use, so that it covers servers that start later. */

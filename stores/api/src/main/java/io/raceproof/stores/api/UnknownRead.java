@@ -18,6 +18,7 @@ import java.util.List;
  *     any process may reveal it; empty if there is none
  * @param mayBeNew whether all unknown cells are columns with a default that no recorded statement
  *     names, so that a fix may have added them
+ * @param sample what a rerun may try in place of the unknown state
  */
 public record UnknownRead(
     EventId command,
@@ -27,7 +28,8 @@ public record UnknownRead(
     String remedy,
     List<Placeholder> placeholders,
     String rowKey,
-    boolean mayBeNew) {
+    boolean mayBeNew,
+    StateSample sample) {
   public UnknownRead(
       EventId command,
       Resource resource,
@@ -35,7 +37,16 @@ public record UnknownRead(
       String reason,
       String remedy,
       List<Placeholder> placeholders) {
-    this(command, resource, incidental, reason, remedy, placeholders, "", false);
+    this(
+        command,
+        resource,
+        incidental,
+        reason,
+        remedy,
+        placeholders,
+        "",
+        false,
+        new StateSample(null, placeholders));
   }
 
   public UnknownRead(

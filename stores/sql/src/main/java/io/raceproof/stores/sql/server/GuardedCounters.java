@@ -31,22 +31,23 @@ final class GuardedCounters {
             .toList();
   }
 
-  /** Returns the unknown column that decides whether the successful {@code write} could succeed. */
-  Optional<String> findUnknownLimit(BoundStatement write, Timeline runTimeline) {
+  /** Returns the unknown cells that decide whether the successful {@code write} could succeed. */
+  List<RowKnowledge.UnknownCell> listUnknownLimits(BoundStatement write, Timeline runTimeline) {
     BoundScan target = write.getTarget();
     for (Table.Column column : target.table().columns()) {
       if (findStep(write, column).isEmpty()) {
         continue;
       }
       Set<String> guardColumns = collectGuardColumns(write, column);
-      for (RowKnowledge.UnknownCell cell :
-          knowledge.listUnknownCells(target, guardColumns::contains)) {
-        if (exceedsRecording(write, new Counter(cell.row(), column), runTimeline)) {
-          return Optional.of(cell.column());
-        }
+      List<RowKnowledge.UnknownCell> cells =
+          knowledge.listUnknownCells(target, guardColumns::contains).stream()
+              .filter(cell -> exceedsRecording(write, new Counter(cell.row(), column), runTimeline))
+              .toList();
+      if (!cells.isEmpty()) {
+        return cells;
       }
     }
-    return Optional.empty();
+    return List.of();
   }
 
   private boolean exceedsRecording(BoundStatement write, Counter counter, Timeline runTimeline) {

@@ -109,7 +109,13 @@ final class RowKnowledge {
                 .flatMap(statement -> statement.listReadScans().stream())
                 .anyMatch(
                     scan -> scan.table().equals(table) && scan.scan().returnsColumn(cell.column));
-    if (contested || table.getRowKey().isEmpty()) {
+    return contested ? Optional.empty() : proposeAlternatives(cell);
+  }
+
+  /** Returns empty for a cell whose row has no key by which to replace it. */
+  Optional<Placeholder> proposeAlternatives(UnknownCell cell) {
+    Table table = cell.row.getTable();
+    if (table.getRowKey().isEmpty()) {
       return Optional.empty();
     }
     Stream<SqlValue> recordedValues =
@@ -171,6 +177,16 @@ final class RowKnowledge {
         .anyMatch(
             assignment ->
                 assignment.column().equals(column) && assignment.mode() == Assignment.Mode.SET);
+  }
+
+  boolean isReadInRecording(Table table, String column) {
+    return recorded.stream()
+        .flatMap(statement -> statement.listReadScans().stream())
+        .anyMatch(
+            scan ->
+                scan.table().equals(table)
+                    && (scan.scan().filterColumns().contains(column)
+                        || scan.scan().valueColumns().contains(column)));
   }
 
   Stream<BoundStatement> streamWrites(Table table) {

@@ -33,6 +33,7 @@ final class UnknownReadFinder {
   private final RowKnowledge knowledge;
   private final HiddenRows hiddenRows;
   private final GuardedCounters counters;
+  private final RowSamples samples;
   private final List<UnknownRead> reads = new ArrayList<>();
   private Timeline runTimeline = new Timeline(List.of());
 
@@ -43,6 +44,7 @@ final class UnknownReadFinder {
     knowledge = new RowKnowledge(database, state, recorded);
     hiddenRows = new HiddenRows(database, state, knowledge);
     counters = new GuardedCounters(state, recorded, knowledge);
+    samples = new RowSamples(database, knowledge);
     constraints = new ConstraintCheck(database, recorded, state.getReplayedStatements());
   }
 
@@ -267,16 +269,10 @@ final class UnknownReadFinder {
   }
 
   private void checkCounters(BoundStatement write) {
-    counters
-        .findUnknownLimit(write, runTimeline)
-        .ifPresent(
-            column ->
-                addUnknownRows(
-                    write,
-                    write.getTarget(),
-                    "column " + column + " of",
-                    List.of(),
-                    mayBeNewColumn(write.getTarget().table(), column)));
+    List<RowKnowledge.UnknownCell> cells = counters.listUnknownLimits(write, runTimeline);
+    if (!cells.isEmpty()) {
+      addUnknownCells(write, write.getTarget(), cells, List.of());
+    }
   }
 
   private void addSchemaDoubt(BoundStatement write, String reason) {
@@ -293,7 +289,7 @@ final class UnknownReadFinder {
         ? !knowledge.isUniquenessProbe(statement)
             && !scan.splitAlternatives().stream().allMatch(knowledge::areRowsKnown)
         : mayHaveCrossedThreshold(statement, scan, repetitions.get(0))) {
-      addUnknownRows(statement, scan, "the rows", List.of(), /* mayBeNew= */ false);
+      addUnknownRows(statement, scan);
       return;
     }
     // Placeholders reproduce a recorded filter or aggregate, but are not values to return.
@@ -328,12 +324,8 @@ final class UnknownReadFinder {
               .flatMap(cell -> knowledge.createPlaceholder(cell).stream())
               .map(each -> new Placeholder(each.cell(), each.alternatives(), copyRequired))
               .toList();
-      addUnknownRows(
-          statement,
-          scan,
-          "column " + cells.get(0).column() + " of",
-          placeholders.size() == cells.size() ? placeholders : List.of(),
-          cells.stream().allMatch(cell -> mayBeNewColumn(scan.table(), cell.column())));
+      addUnknownCells(
+          statement, scan, cells, placeholders.size() == cells.size() ? placeholders : List.of());
     }
     if (statement.getModel().traits().contains(StatementModel.Trait.CLOCK_FILTER)
         && knowledge
@@ -396,24 +388,17 @@ final class UnknownReadFinder {
 
   private boolean mayBeNewColumn(Table table, String column) {
     return table.getDefaults().getValue(column).isKnown()
+        && !knowledge.isReadInRecording(table, column)
         && recorded.stream()
-            .noneMatch(
-                other ->
-                    other.scans().stream()
-                        .anyMatch(
-                            scan ->
-                                scan.table().equals(table)
-                                    && (scan.scan().filterColumns().contains(column)
-                                        || scan.scan().valueColumns().contains(column)
-                                        || other.getModel().assignsColumn(column))));
+            .filter(other -> other.scans().stream().anyMatch(scan -> scan.table().equals(table)))
+            .noneMatch(other -> other.getModel().assignsColumn(column));
   }
 
-  private void addUnknownRows(
+  private void addUnknownCells(
       BoundStatement statement,
       BoundScan scan,
-      String part,
-      List<Placeholder> placeholders,
-      boolean mayBeNew) {
+      List<RowKnowledge.UnknownCell> cells,
+      List<Placeholder> placeholders) {
     Row lookup = scan.getEqualities();
     String key = scan.table().formatPredicateKey(lookup);
     reads.add(
@@ -421,20 +406,39 @@ final class UnknownReadFinder {
             statement.event().getId(),
             database.createResource(key, ""),
             false,
-            "the recording does not show " + part + " " + key,
+            "the recording does not show column " + cells.get(0).column() + " of " + key,
             describeRemedy(statement, "a dump with the rows of " + scan.table().name()),
             placeholders,
-            scan.table().uniqueKeys().stream()
-                .filter(lookup::hasValues)
-                .flatMap(List::stream)
-                .filter(column -> SqlKeys.isSelective(column, lookup.getValue(column)))
-                .map(
-                    column ->
-                        SqlKeys.formatKey(
-                            scan.scan().table(), Map.of(column, lookup.getValue(column))))
-                .findFirst()
-                .orElse(""),
-            mayBeNew));
+            formatRecordedKey(scan, lookup.withDefaults(cells.get(0).row().getInitialRow())),
+            cells.stream().allMatch(cell -> mayBeNewColumn(scan.table(), cell.column())),
+            samples.sampleCells(statement, scan, cells)));
+  }
+
+  private void addUnknownRows(BoundStatement statement, BoundScan scan) {
+    Row lookup = scan.getEqualities();
+    String key = scan.table().formatPredicateKey(lookup);
+    reads.add(
+        new UnknownRead(
+            statement.event().getId(),
+            database.createResource(key, ""),
+            false,
+            "the recording does not show the rows " + key,
+            describeRemedy(statement, "a dump with the rows of " + scan.table().name()),
+            List.of(),
+            formatRecordedKey(scan, lookup),
+            /* mayBeNew= */ false,
+            samples.sampleRow(statement, scan)));
+  }
+
+  /** Returns a key under which agents record {@code row}; empty unless it has a unique key. */
+  private static String formatRecordedKey(BoundScan scan, Row row) {
+    return scan.table().uniqueKeys().stream()
+        .filter(row::hasValues)
+        .flatMap(List::stream)
+        .filter(column -> SqlKeys.isSelective(column, row.getValue(column)))
+        .map(column -> SqlKeys.formatKey(scan.scan().table(), Map.of(column, row.getValue(column))))
+        .findFirst()
+        .orElse("");
   }
 
   private static boolean storesServiceTime(BoundStatement write, BoundScan scan) {

@@ -1,0 +1,83 @@
+package io.raceproof.replay.proof;
+
+import io.raceproof.protocol.finding.SandboxException;
+import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.replay.schedule.RunContext;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Searches a new build that may read what the recording lacks, such as a version column or a row to
+ * lock. The search is then repeated on several samples of that state. The build is cleared if no
+ * sample does harm or leaves a doubt, and the requests do their work on at least one. Not
+ * thread-safe.
+ */
+final class SampledRerun {
+  /** A sample may let the requests proceed to the next unknown value. */
+  private static final int MAX_ROUND_COUNT = 4;
+
+  private final RunContext context;
+  private final Exploration.Options options;
+  private final SampledSeed seed;
+
+  SampledRerun(RunContext context, Exploration.Options options) {
+    this.context = context;
+    this.options = options;
+    seed = new SampledSeed(context.seed(), context.stores());
+  }
+
+  Verdict explore() throws IOException {
+    Verdict verdict = createExploration().explore();
+    for (int round = 0;
+        round < MAX_ROUND_COUNT
+            && verdict instanceof Verdict.Inconclusive
+            && seed.adoptSamples(options.readers());
+        round++) {
+      verdict = exploreVariants(verdict);
+    }
+    return verdict;
+  }
+
+  /** Returns {@code fallback} if the schema refuses every variant. */
+  private Verdict exploreVariants(Verdict fallback) throws IOException {
+    List<Verdict> harmless = new ArrayList<>();
+    for (int index = 0; index < seed.countVariants(); index++) {
+      seed.selectVariant(index);
+      if (!canLoadSeed()) {
+        continue;
+      }
+      Exploration exploration = createExploration();
+      Verdict verdict = exploration.explore();
+      if (verdict instanceof Verdict.Confirmed) {
+        return new Verdict.Inconclusive(
+            "With a sample for %s, which the recording does not show: %s"
+                .formatted(seed.describeSamples(), verdict.describeReason()),
+            "check the fix, or give the sandbox production's values in `services.NAME.databases`");
+      }
+      if (!verdict.dismissesWitness() && !exploration.lacksOnlyWork()) {
+        return verdict;
+      }
+      harmless.add(verdict);
+    }
+    return harmless.stream()
+        .min(
+            Comparator.comparing((Verdict verdict) -> !verdict.dismissesWitness())
+                .thenComparing(verdict -> !(verdict instanceof Verdict.Benign)))
+        .orElse(fallback);
+  }
+
+  private boolean canLoadSeed() throws IOException {
+    try {
+      seed.resetStores();
+      return true;
+    } catch (SandboxException violatedConstraint) {
+      return false;
+    }
+  }
+
+  private Exploration createExploration() throws IOException {
+    return new Exploration(context.withEditedSeed(seed), options);
+  }
+}

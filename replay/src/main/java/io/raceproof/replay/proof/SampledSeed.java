@@ -1,0 +1,152 @@
+package io.raceproof.replay.proof;
+
+import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.event.ValueSummary;
+import io.raceproof.protocol.run.StoreState;
+import io.raceproof.protocol.witness.ReaderSource;
+import io.raceproof.stores.api.Placeholder;
+import io.raceproof.stores.api.Seed;
+import io.raceproof.stores.api.StateSample;
+import io.raceproof.stores.api.StoreDrivers;
+import io.raceproof.stores.api.StoreSet;
+import io.raceproof.stores.api.UnknownRead;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * A rerun's seed, with samples in place of the rows and cells that only the new build reads. Its
+ * runs collect the reads that no sample covers yet. Not thread-safe.
+ */
+final class SampledSeed implements Seed {
+  private static final int MAX_ALTERNATIVE_COUNT = 3;
+
+  private final Seed original;
+  private final StoreSet stores;
+  private final Map<Resource, StoreState.Entry> rows = new LinkedHashMap<>();
+  private final Map<Resource, Placeholder> cells = new LinkedHashMap<>();
+  private final Map<StateSample, Event> commandsByOpenSample = new LinkedHashMap<>();
+  private int variantIndex;
+
+  SampledSeed(Seed original, StoreSet stores) {
+    this.original = original;
+    this.stores = stores;
+  }
+
+  /**
+   * Variant 0 has the seed's own placeholders, and each other one an alternative for every cell.
+   */
+  int countVariants() {
+    return 1
+        + Math.min(
+            MAX_ALTERNATIVE_COUNT,
+            cells.values().stream().mapToInt(cell -> cell.alternatives().size()).max().orElse(0));
+  }
+
+  void selectVariant(int index) {
+    variantIndex = index;
+  }
+
+  String describeSamples() {
+    return Stream.concat(rows.keySet().stream(), cells.keySet().stream())
+        .map(cell -> (cell.key() + " " + cell.field()).strip())
+        .collect(Collectors.joining(", "));
+  }
+
+  /**
+   * Adds the samples for what the runs since the last call have read, and returns whether there was
+   * one. A lock on an absent row excludes nobody, so a row is added only if its command has found
+   * one: in the sandbox, where a foreign key implies it, or in production.
+   */
+  boolean adoptSamples(ReaderSource readers) {
+    int previousCount = rows.size() + cells.size();
+    commandsByOpenSample.forEach(
+        (sample, command) -> {
+          StoreState.Entry row = sample.row();
+          if (row == null || findsRow(command) || findsRowInProduction(command, row, readers)) {
+            Stream.ofNullable(row).forEach(entry -> rows.putIfAbsent(entry.key(), entry));
+            sample.cells().forEach(cell -> cells.putIfAbsent(cell.cell(), cell));
+          }
+        });
+    commandsByOpenSample.clear();
+    return rows.size() + cells.size() > previousCount;
+  }
+
+  @Override
+  public void resetStores() throws IOException {
+    original.resetStores();
+    for (StoreState.Entry row : rows.values()) {
+      stores.addEntry(row);
+    }
+    if (variantIndex > 0) {
+      for (StoreState.Entry entry :
+          Placeholder.listReplacements(
+              cells.values().stream().filter(cell -> !cell.alternatives().isEmpty()).toList(),
+              stores.snapshotState(),
+              variantIndex - 1)) {
+        stores.replaceEntry(entry);
+      }
+    }
+  }
+
+  @Override
+  public List<UnknownRead> findUnknownReads(List<Event> runEvents) {
+    List<UnknownRead> open =
+        original.findUnknownReads(runEvents).stream()
+            .filter(read -> !isCovered(read.sample()))
+            .toList();
+    for (UnknownRead read : open) {
+      if (!read.incidental() && !read.sample().isEmpty() && !createsRow(read, runEvents)) {
+        runEvents.stream()
+            .filter(event -> event.getId().equals(read.command()))
+            .forEach(command -> commandsByOpenSample.putIfAbsent(read.sample(), command));
+      }
+    }
+    return open;
+  }
+
+  @Override
+  public List<Event> resolveAccesses(List<Event> runEvents) throws IOException {
+    return original.resolveAccesses(runEvents);
+  }
+
+  private boolean isCovered(StateSample sample) {
+    StoreState.Entry row = sample.row();
+    return !sample.isEmpty()
+        && (row == null || rows.containsKey(row.key()))
+        && sample.cells().stream().map(Placeholder::cell).allMatch(cells::containsKey);
+  }
+
+  /** Code that creates a missing row must be tested without it. */
+  private static boolean createsRow(UnknownRead read, List<Event> runEvents) {
+    return read.sample().row() != null
+        && runEvents.stream()
+            .flatMap(event -> event.accesses().stream())
+            .anyMatch(
+                access ->
+                    access.type() == AccessType.APPEND
+                        && StoreDrivers.getPattern(access.resource().withoutField())
+                            .equals(StoreDrivers.getPattern(read.resource())));
+  }
+
+  private static boolean findsRowInProduction(
+      Event command, StoreState.Entry row, ReaderSource readers) {
+    return readers.findReaders(List.of(row.key())).stream()
+        .flatMap(example -> example.events().stream())
+        .anyMatch(recorded -> recorded.site().equals(command.site()) && findsRow(recorded));
+  }
+
+  private static boolean findsRow(Event command) {
+    return command.accesses().stream()
+        .anyMatch(
+            access ->
+                access.type().isWrite()
+                    || (access.before().kind() != ValueSummary.Kind.ABSENT
+                        && access.before().kind() != ValueSummary.Kind.UNKNOWN));
+  }
+}

@@ -1,0 +1,100 @@
+package io.raceproof.stores.sql.server;
+
+import io.raceproof.protocol.run.StoreState;
+import io.raceproof.stores.api.Placeholder;
+import io.raceproof.stores.api.StateSample;
+import io.raceproof.stores.sql.model.SqlValue;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** Proposes the rows and values that a rerun tries where a fix reads what the recording lacks. */
+record RowSamples(Database database, RowKnowledge knowledge) {
+  /** Above the serial numbers of a seed's own placeholders, and within a {@code SMALLINT}. */
+  private static final int FIRST_SERIAL_NUMBER = 10_000;
+
+  /**
+   * Returns no sample if one of {@code cells} belongs to a table without a key. A cell that a
+   * recorded statement used keeps the placeholder which reproduces that statement's result.
+   */
+  StateSample sampleCells(
+      BoundStatement statement, BoundScan scan, List<RowKnowledge.UnknownCell> cells) {
+    List<Placeholder> placeholders =
+        cells.stream()
+            .flatMap(cell -> knowledge.proposeAlternatives(cell).stream())
+            .map(
+                placeholder ->
+                    knowledge.isReadInRecording(scan.table(), placeholder.cell().field())
+                        ? new Placeholder(placeholder.cell(), List.of())
+                        : addPassingValue(placeholder, statement, scan))
+            .toList();
+    return placeholders.size() == cells.size()
+        ? new StateSample(null, placeholders)
+        : StateSample.NONE;
+  }
+
+  /** Returns no sample unless {@code statement} selects one row by a unique key. */
+  StateSample sampleRow(BoundStatement statement, BoundScan scan) {
+    Table table = scan.table();
+    Row lookup = scan.getEqualities();
+    if (statement.scans().size() != 1
+        || statement.getModel().isAggregate()
+        || table.uniqueKeys().stream().noneMatch(lookup::hasValues)) {
+      return StateSample.NONE;
+    }
+    int serialNumber =
+        FIRST_SERIAL_NUMBER
+            + Math.floorMod(table.formatPredicateKey(lookup).hashCode(), FIRST_SERIAL_NUMBER);
+    Row row =
+        Placeholders.completeRow(
+                table,
+                lookup
+                    .withDefaults(Placeholders.satisfyFilter(scan, statement))
+                    .withDefaults(Placeholders.permitIncrements(statement)),
+                serialNumber)
+            .withDefaults(table.getDefaults())
+            .withDefaults(createValues(table, serialNumber));
+    String key = table.formatRowKey(row);
+    return new StateSample(
+        new StoreState.Entry(
+            database.createResource(key, ""), database.getCodec().encodeRows(table, List.of(row))),
+        table.columns().stream()
+            .filter(column -> !table.isUnique(column.name()))
+            .filter(
+                column ->
+                    scan.scan().returnsColumn(column.name())
+                        || scan.scan().filterColumns().contains(column.name()))
+            .map(
+                column ->
+                    new Placeholder(
+                        database.createResource(key, column.name()),
+                        Placeholders.proposeVariants(column).map(SqlValue::text).toList()))
+            .toList());
+  }
+
+  private static Row createValues(Table table, int serialNumber) {
+    Map<String, SqlValue> cells = new HashMap<>();
+    table
+        .columns()
+        .forEach(
+            column -> cells.put(column.name(), Placeholders.createValue(column, serialNumber)));
+    return new Row(cells);
+  }
+
+  /** A guard that a fix adds must pass in some variant, or the requests do no work. */
+  private static Placeholder addPassingValue(
+      Placeholder placeholder, BoundStatement statement, BoundScan scan) {
+    return new Placeholder(
+        placeholder.cell(),
+        Stream.concat(
+                Stream.of(
+                        Placeholders.satisfyFilter(scan, statement)
+                            .getValue(placeholder.cell().field()))
+                    .filter(value -> value.isKnown() && !value.isNull())
+                    .map(SqlValue::text),
+                placeholder.alternatives().stream())
+            .distinct()
+            .toList());
+  }
+}

@@ -1,0 +1,100 @@
+package com.example.deployed;
+
+import com.example.scenario.ScenarioServer;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Objects;
+
+/**
+ * Races whose fixes read a column or a row that the racy build never touched. Arguments: the
+ * service's port and the database's URL. {@code BUILD} is {@code fixed}, {@code broken} for fixes
+ * that leave the race, or unset. In a statement, {@code @} stands for the scenario's table.
+ */
+public final class SqlFixScenarios {
+  private static final long OVERLAP_MILLIS = 500;
+  private static final String BUILD = Objects.toString(System.getenv("BUILD"), "");
+
+  private final Connection connection;
+  private final String scenario;
+  private final String filter;
+
+  private SqlFixScenarios(Connection connection, String scenario, String key) {
+    this.connection = connection;
+    this.scenario = scenario;
+    filter = " WHERE id = " + key.split(":", -1)[1];
+  }
+
+  public static void main(String[] arguments) throws IOException, SQLException {
+    DriverManager.getConnection(arguments[1], "root", "").close();
+    ScenarioServer.startServer(
+        Integer.parseInt(arguments[0]),
+        (scenario, key) -> {
+          try (Connection connection = DriverManager.getConnection(arguments[1], "root", "")) {
+            SqlFixScenarios flow = new SqlFixScenarios(connection, scenario, key);
+            switch (scenario) {
+              case "version" -> flow.sellWithVersion();
+              case "guard" -> flow.reserveWithGuard();
+              default -> flow.sellUnderLock();
+            }
+          }
+        });
+  }
+
+  /** The broken fix never advances the version. */
+  private void sellWithVersion() throws SQLException, InterruptedException {
+    String version = BUILD.isEmpty() ? "" : execute("SELECT version FROM @" + filter);
+    long quantity = readQuantity("quantity");
+    String advance = BUILD.equals("fixed") ? ", version = version + 1" : "";
+    String guard = BUILD.isEmpty() ? "" : " AND version = " + version;
+    requireRow(execute("UPDATE @ SET quantity = " + (quantity - 3) + advance + filter + guard));
+  }
+
+  /** The broken fix accepts a reservation as long as one unit is left. */
+  private void reserveWithGuard() throws SQLException, InterruptedException {
+    readQuantity("on_hand - reserved");
+    String guard =
+        BUILD.isEmpty() ? "" : " AND on_hand - reserved >= " + (BUILD.equals("fixed") ? 3 : 1);
+    requireRow(execute("UPDATE @ SET reserved = reserved + 3" + filter + guard));
+  }
+
+  /** The broken fix locks a row of a table that is empty in production. */
+  private void sellUnderLock() throws SQLException, InterruptedException {
+    connection.setAutoCommit(false);
+    if (!BUILD.isEmpty()) {
+      String table = BUILD.equals("fixed") ? "products" : "product_locks";
+      execute("SELECT id FROM " + table + filter + " FOR UPDATE");
+    }
+    execute("UPDATE @ SET quantity = " + (readQuantity("quantity") - 3) + filter);
+    connection.commit();
+  }
+
+  private long readQuantity(String expression) throws SQLException, InterruptedException {
+    long quantity = Long.parseLong(execute("SELECT " + expression + " FROM @" + filter));
+    if (quantity < 3) {
+      throw new ScenarioServer.Refusal();
+    }
+    Thread.sleep(OVERLAP_MILLIS);
+    return quantity;
+  }
+
+  private static void requireRow(String updateCount) {
+    if (updateCount.equals("0")) {
+      throw new ScenarioServer.Refusal();
+    }
+  }
+
+  /** Returns the first cell, the empty string if there is none, or the update count. */
+  private String execute(String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      if (!statement.execute(sql.replace("@", "t_" + scenario))) {
+        return "" + statement.getUpdateCount();
+      }
+      ResultSet rows = statement.getResultSet();
+      return rows.next() ? rows.getString(1) : "";
+    }
+  }
+}

@@ -1,0 +1,111 @@
+package io.raceproof.system.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.example.deployed.SqlFixScenarios;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.raceproof.stores.api.StoreSet;
+import io.raceproof.system.LocalServers;
+import io.raceproof.system.sql.SqlFixture;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** A rerun decides a fix that reads a column or a row which the recording lacks, or says how. */
+class SqlFixRerunIT extends VerdictFixture {
+  private static final String SCHEMA =
+      """
+      CREATE TABLE t_version (id BIGINT PRIMARY KEY, quantity INT NOT NULL, version INT NOT NULL);
+      CREATE TABLE t_guard (id BIGINT PRIMARY KEY, on_hand INT NOT NULL, reserved INT NOT NULL);
+      CREATE TABLE products (id BIGINT PRIMARY KEY);
+      CREATE TABLE product_locks (id BIGINT PRIMARY KEY);
+      CREATE TABLE t_lock (id BIGINT PRIMARY KEY REFERENCES products, quantity INT NOT NULL);
+      """;
+  private static final String ROWS =
+      """
+      INSERT INTO t_version VALUES (1, 20, 7), (1000, 20, 7);
+      INSERT INTO t_guard VALUES (1000, 10, 5);
+      INSERT INTO products VALUES (1000);
+      INSERT INTO t_lock VALUES (1000, 20);
+      """;
+
+  private String url = "";
+
+  @Test
+  void clearsCorrectFixesAndNoBrokenOne() throws Exception {
+    Files.writeString(directory.resolve("shop.sql"), SCHEMA);
+    Path bundleDirectory = Files.createDirectory(directory.resolve("bundles"));
+    Map<String, Path> bundlesByTable = new HashMap<>();
+    try (StoreSet production =
+        SqlFixture.createStores(Files.createDirectory(directory.resolve("servers")))) {
+      url = LocalServers.startDatabase(production, "postgresql");
+      try (Connection connection = DriverManager.getConnection(url, "root", "")) {
+        connection.createStatement().execute(SCHEMA + ROWS);
+      }
+      startService(writeBuildConfiguration(""));
+      // Loads the SQL parser.
+      assertThat(sendRequest("version", 1).join()).isEqualTo(204);
+      List<String> scenarios = List.of("version", "guard", "lock");
+      sendRequests(scenarios, 2);
+      waitForVerdicts(scenarios, List.of(), "refuted");
+      for (JsonNode finding : runRaceproof("findings", "--json", getApiOption())) {
+        String id = finding.required("id").asText();
+        Path bundle = bundleDirectory.resolve(id + ".bundle");
+        assertThat(getExitStatus("export", id, "--output=" + bundle, getApiOption())).isZero();
+        bundlesByTable.put(
+            finding.required("resources").path(0).asText().split(":", -1)[0], bundle);
+      }
+      stopCluster();
+    }
+
+    assertThat(rerunBundles(bundleDirectory, "fixed")).as("log in %s", directory).isZero();
+    for (String table : List.of("t_version", "t_guard")) {
+      assertThat(rerunBundles(bundlesByTable.get(table), "broken")).as(table).isEqualTo(3);
+    }
+    checkRemedies(bundlesByTable.get("t_lock"));
+  }
+
+  /** Applies each remedy that a rerun prints, until it decides. */
+  private void checkRemedies(Path bundle) throws IOException {
+    Path noServices = Files.writeString(directory.resolve("empty.yaml"), "services: {}");
+    assertUndecided(bundle, noServices, "services: {scenarios: {command:");
+    assertUndecided(
+        bundle,
+        writeConfiguration("no-schema", Map.of("env", Map.of("BUILD", "broken"))),
+        "set `services.scenarios.databases.shop` to a dump of its schema");
+    Path configuration = writeBuildConfiguration("broken");
+    assertUndecided(bundle, configuration, "to a dump with the rows of product_locks");
+
+    Files.writeString(
+        directory.resolve("shop.sql"), SCHEMA + "INSERT INTO product_locks VALUES (1000);");
+
+    assertThat(getExitStatus("replay", bundle, "--config=" + configuration)).isZero();
+  }
+
+  private void assertUndecided(Path bundle, Path configuration, String remedy) throws IOException {
+    Files.delete(directory.resolve("raceproof.log"));
+    assertThat(getExitStatus("replay", bundle, "--config=" + configuration)).isEqualTo(3);
+    assertThat(directory.resolve("raceproof.log")).content().contains(remedy);
+  }
+
+  @Override
+  protected List<Object> listArguments() {
+    return List.of("-cp", CLASS_PATH, SqlFixScenarios.class.getName(), servicePort, url);
+  }
+
+  private int rerunBundles(Path path, String build) throws IOException {
+    return getExitStatus("replay", path, "--config=" + writeBuildConfiguration(build));
+  }
+
+  private Path writeBuildConfiguration(String build) throws IOException {
+    return writeConfiguration(
+        "build-" + build,
+        Map.of("databases", Map.of("shop", "shop.sql"), "env", Map.of("BUILD", build)));
+  }
+}
