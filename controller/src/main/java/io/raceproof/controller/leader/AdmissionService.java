@@ -29,6 +29,9 @@ import java.util.function.Predicate;
 final class AdmissionService implements CandidateSink {
   private static final int MAX_OCCURRENCES_PER_COMMAND = 20_000;
   private static final long OFFER_TIMEOUT_MILLIS = 1000;
+  private static final String FULL_QUEUE_REASON =
+      "the replay queue and its overflow were full, so this occurrence was not replayed; "
+          + "add sandbox workers";
 
   /** The causes that the deletion of analyzed batches can produce. */
   private static final Set<Cause> RETENTION_CAUSES =
@@ -104,8 +107,11 @@ final class AdmissionService implements CandidateSink {
       access.commitCommand(
           new StateCommand.EnqueueCandidate(
               witness, candidate.conflict(), stored, access.getTime(), /* samplesReports= */ true));
-    } else {
+    } else if (access.callLocked(state -> isUntested(state, witness))) {
       // A failure would make the collector resend the traces and retain its log.
+      access.commitCommand(
+          new StateCommand.MarkIncomplete(
+              witness, candidate.conflict(), FULL_QUEUE_REASON, access.getTime()));
       access.runLocked(state -> untested.markDeferred(witness, access.getTime()));
     }
     access.runLocked(state -> reservations.releaseWitness(witness));
@@ -141,12 +147,22 @@ final class AdmissionService implements CandidateSink {
             .anyMatch(job -> witness.equals(job.witness()));
   }
 
-  /** Can be false if the reservation has expired, or if the candidates are large. */
-  private static boolean hasCapacity(ControllerState state, Witness witness) {
+  /** The collector has dropped the witness, so only a full overflow refuses its candidate. */
+  private boolean hasCapacity(ControllerState state, Witness witness) {
     Priority priority =
         witness.anomaly() == Anomaly.NONE ? Priority.NEW_CLASS : Priority.NEW_ANOMALY;
-    return QueueCapacity.measureQueue(state, /* slotCount= */ 0)
-        .canAdmit(priority, /* recent= */ true, /* reservationCount= */ 0);
+    QueueCapacity capacity = QueueCapacity.measureQueue(state, /* slotCount= */ 0);
+    return !capacity.isOverflowFull()
+        || (!QueueCapacity.isExpiring(witness, access.getTime())
+            && capacity.canAdmit(priority, /* recent= */ true, /* reservationCount= */ 0));
+  }
+
+  private static boolean isUntested(ControllerState state, Witness witness) {
+    return state
+        .getSignatures()
+        .getHistory(witness.signature())
+        .getClassHistory(witness)
+        .replayCount() == 0;
   }
 
   void expireOffers() {

@@ -96,14 +96,15 @@ final class OfferPolicy {
       return deferOffer(reported ? Math.min(delayMillis, COUNTED_MILLIS) : delayMillis, now);
     }
     Priority priority = history.getPriority(witness, classJobCount > 0, reported);
-    boolean first = priority == Priority.NEW_ANOMALY || priority == Priority.NEW_CLASS;
+    boolean first = priority.isUntested();
     boolean recent = first && untested.recordOffer(witness, now).compareTo(RECENT_PERIOD) < 0;
     boolean admitted =
-        capacity.canAdmit(priority, recent, reservations.getCount())
-            && jobs.listGroupJobs(history.getId()).stream()
-                    .filter(job -> job.priority() == priority)
-                    .count()
-                < MAX_JOBS_PER_SIGNATURE;
+        (first && QueueCapacity.isExpiring(witness, now))
+            || (capacity.canAdmit(priority, recent, reservations.getCount())
+                && jobs.listGroupJobs(history.getId()).stream()
+                        .filter(job -> job.priority() == priority)
+                        .count()
+                    < MAX_JOBS_PER_SIGNATURE);
     Quota quota =
         recent && priority == Priority.NEW_ANOMALY ? Quota.RECENT_ANOMALY : Quota.OTHER_REPLAY;
     if (admitted && reservations.tryReserve(offer, quota, now)) {

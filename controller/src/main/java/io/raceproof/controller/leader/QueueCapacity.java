@@ -3,31 +3,62 @@ package io.raceproof.controller.leader;
 import io.raceproof.controller.state.ControllerState;
 import io.raceproof.controller.state.Job;
 import io.raceproof.controller.state.Priority;
+import io.raceproof.protocol.witness.Witness;
+import java.time.Instant;
 
 /**
  * How full the replay queue is. Less urgent jobs stop earlier, which reserves capacity for the more
- * urgent ones.
+ * urgent ones. An untested class whose witness is about to expire has an overflow, which takes no
+ * capacity from the others.
  *
- * @param usedCount the number of jobs, in which a large candidate counts as several
+ * @param usedCount the number of jobs outside the overflow, in which a large candidate counts as
+ *     several
+ * @param totalCount the same for all jobs
  */
-record QueueCapacity(int usedCount, int repeatedAnomalyCount, int slotCount) {
+record QueueCapacity(int usedCount, int totalCount, int repeatedAnomalyCount, int slotCount) {
   static final int MAX_JOB_COUNT = 4096;
+  static final int MAX_TOTAL_COUNT = 4 * MAX_JOB_COUNT;
+
+  /** Collectors offer a class's newest witness, and keep it for at least twice this long. */
+  private static final long EXPIRING_AGE_MILLIS = 30_000;
+
   private static final int EIGHTH = MAX_JOB_COUNT / 8;
 
-  /** Bounds the queued candidates at about 512 MiB. */
+  /** Bounds the candidates outside the overflow at about 512 MiB. */
   private static final int BYTES_PER_JOB = 128 << 10;
 
   static QueueCapacity measureQueue(ControllerState state, int slotCount) {
+    int jobCount = state.getJobs().listJobs().size();
     long byteCount = 0;
+    int overflowJobCount = 0;
+    long overflowByteCount = 0;
     int repeatedAnomalyCount = 0;
     for (Job job : state.getJobs().listJobs()) {
       byteCount += job.priority() == Priority.RERUN ? 0 : job.candidate().byteCount();
       repeatedAnomalyCount += job.priority() == Priority.REPEATED_ANOMALY ? 1 : 0;
+      if (job.priority().isUntested() && isExpiring(job.witness(), job.enqueuedAt())) {
+        overflowJobCount++;
+        overflowByteCount += job.candidate().byteCount();
+      }
     }
     return new QueueCapacity(
-        Math.max(state.getJobs().listJobs().size(), (int) (byteCount / BYTES_PER_JOB)),
+        weighJobs(jobCount - overflowJobCount, byteCount - overflowByteCount),
+        weighJobs(jobCount, byteCount),
         repeatedAnomalyCount,
         slotCount);
+  }
+
+  /** Whether the class of {@code witness} has not recurred, so that a refusal may lose it. */
+  static boolean isExpiring(Witness witness, Instant now) {
+    return now.toEpochMilli() - witness.endMicros() / 1000 >= EXPIRING_AGE_MILLIS;
+  }
+
+  private static int weighJobs(int jobCount, long byteCount) {
+    return Math.max(jobCount, (int) (byteCount / BYTES_PER_JOB));
+  }
+
+  boolean isOverflowFull() {
+    return totalCount >= MAX_TOTAL_COUNT;
   }
 
   /** {@code recent} is whether the job's class appeared recently. */

@@ -1,15 +1,21 @@
 package io.raceproof.controller.leader;
 
 import static io.raceproof.controller.leader.Samples.createAnomaly;
+import static io.raceproof.controller.leader.Samples.createAnomalyAt;
+import static io.raceproof.controller.leader.Samples.createWitness;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.raceproof.protocol.cluster.CandidateSink;
+import io.raceproof.protocol.cluster.FindingStore;
 import io.raceproof.protocol.cluster.OfferDecision;
 import io.raceproof.protocol.cluster.PackedCandidate;
 import io.raceproof.protocol.cluster.WitnessOffer;
 import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.finding.FindingQuery;
+import io.raceproof.protocol.finding.FindingState;
 import io.raceproof.protocol.status.ReplayQueueStatus;
+import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.MissingEvidence;
 import io.raceproof.protocol.witness.Witness;
 import java.io.IOException;
@@ -46,12 +52,40 @@ class BacklogTest {
     fillQueue();
     assertThat(getQueue().waiting()).isEqualTo(3584);
 
-    Witness bug = createAnomaly(CLASS_COUNT + 1);
+    Witness bug = createAnomalyAt(CLASS_COUNT + 1, leader.now);
     assertThat(leader.offerWitness(bug).accepted()).isTrue();
     leader.submitWitness(bug);
 
     assertThat(leader.leaseJob().decodeCandidate().witness()).isEqualTo(bug);
-    assertThat(leader.leaseJob().decodeCandidate().witness()).isEqualTo(offers.get(0).witness());
+    assertThat(leader.leaseJob().decodeCandidate().witness().first()).isEqualTo(offers.get(0).witness().first());
+  }
+
+  @Test
+  void classThatOccursOnceIsQueuedBeforeItsWitnessExpires() throws IOException {
+    fillQueue();
+    Witness rare = Samples.moveWitness(createWitness(CLASS_COUNT + 1, 1, Anomaly.NONE), leader.now);
+    for (int second = 0; second < 30; second++) {
+      assertThat(leader.offerWitness(rare).accepted()).isFalse();
+      leader.advanceSeconds(1);
+    }
+
+    assertThat(leader.offerWitness(rare).accepted()).isTrue();
+    leader.submitWitness(rare);
+
+    assertThat(leader.state.getJobs().listJobs()).anyMatch(job -> job.witness().equals(rare));
+  }
+
+  @Test
+  void overflowTakesNoCapacityFromNewClasses() throws IOException {
+    for (WitnessOffer offer : offers) {
+      leader.submitWitness(offer.witness());
+    }
+    leader.startTerm();
+
+    Witness fresh = Samples.moveWitness(createWitness(CLASS_COUNT + 1, 1, Anomaly.NONE), leader.now);
+
+    assertThat(getQueue().waiting()).isEqualTo(CLASS_COUNT);
+    assertThat(leader.offerWitness(fresh).accepted()).isTrue();
   }
 
   @Test
@@ -62,7 +96,7 @@ class BacklogTest {
     assertThat(getQueue().shed()).isZero();
 
     for (int second = 0; second < 120; second++) {
-      assertThat(leader.offerWitness(createAnomaly(CLASS_COUNT)).retained()).isFalse();
+      assertThat(leader.offerWitness(createAnomalyAt(CLASS_COUNT, leader.now)).retained()).isFalse();
       leader.advanceSeconds(1);
     }
 
@@ -107,9 +141,9 @@ class BacklogTest {
   }
 
   @Test
-  void largeCandidatesFillTheQueueSoonerAndAreThenShedWithoutAFailure() throws IOException {
+  void largeCandidatesFillTheQueueSoonerAndAreThenIncompleteWithoutAFailure() throws IOException {
     Bytes traces = Bytes.wrap(new byte[PackedCandidate.MAX_COMPRESSED_BYTES]);
-    for (WitnessOffer offer : offers.subList(0, 130)) {
+    for (WitnessOffer offer : offers.subList(0, 514)) {
       PackedCandidate small =
           PackedCandidate.of(Samples.createCandidate(offer.witness(), Samples.SERVICE, "build-1"));
       sink.submitCandidate(
@@ -117,8 +151,15 @@ class BacklogTest {
       leader.log.clear();
     }
 
-    assertThat(getQueue().waiting()).isEqualTo(128);
+    assertThat(getQueue().waiting()).isEqualTo(512);
     assertThat(getQueue().deferred()).isEqualTo(2);
+    assertThat(
+            leader
+                .getService(FindingStore.class)
+                .listFindings(FindingQuery.ofState(FindingState.INCOMPLETE))
+                .findings())
+        .hasSize(2)
+        .allMatch(finding -> finding.reason().contains("overflow"));
   }
 
   @Test
@@ -143,10 +184,13 @@ class BacklogTest {
     }
   }
 
-  /** Offers every class once per second, and submits the accepted ones. No job completes. */
+  /** Offers a new occurrence of every class once per second, and submits the accepted ones. No job completes. */
   private void fillQueue() throws IOException {
     for (int second = 0; second < 45; second++) {
-      List<WitnessOffer> remaining = offers.subList(getQueue().waiting(), CLASS_COUNT);
+      List<WitnessOffer> remaining = 
+          offers.subList(getQueue().waiting(), CLASS_COUNT).stream()
+              .map(offer -> new WitnessOffer(Samples.moveWitness(offer.witness(), leader.now), true, 1))
+              .toList();
       List<OfferDecision> decisions = sink.offerWitnesses(remaining);
       for (int index = 0; index < remaining.size(); index++) {
         if (decisions.get(index).accepted()) {

@@ -36,7 +36,7 @@ class ReplaySchedulingTest {
   @Test
   void anomalyIsAdmittedAndLeasedFirstAmongThousandsOfBenignSignatures() throws IOException {
     for (int signature = 1; signature <= 3500; signature++) {
-      Witness witness = createWitness(signature, 1, Anomaly.NONE);
+      Witness witness = Samples.moveWitness(createWitness(signature, 1, Anomaly.NONE), leader.now);
       if (leader.offerWitness(witness).accepted()) {
         leader.submitWitness(witness);
       }
@@ -44,11 +44,12 @@ class ReplaySchedulingTest {
     assertThat(leader.getStatus().replayQueue().waiting()).isEqualTo(3072);
     assertThat(leader.getStatus().replayQueue().deferred()).isEqualTo(3500 - 3072);
 
-    leader.submitWitness(createWitness(8000, 1, Anomaly.NONE));
-    assertThat(leader.getStatus().replayQueue().waiting()).isEqualTo(3072);
-    assertThat(leader.getStatus().replayQueue().deferred()).isEqualTo(3501 - 3072);
+    // The collector no longer has a witness that it submits.
+    leader.submitWitness(Samples.moveWitness(createWitness(8000, 1, Anomaly.NONE), leader.now));
+    assertThat(leader.getStatus().replayQueue().waiting()).isEqualTo(3073);
+    assertThat(leader.getStatus().replayQueue().deferred()).isEqualTo(3500 - 3072);
 
-    Witness anomaly = createAnomaly(9000);
+    Witness anomaly = Samples.createAnomalyAt(9000, leader.now);
     assertThat(leader.offerWitness(anomaly).accepted()).isTrue();
     leader.submitWitness(anomaly);
     ReplayJob running = leader.leaseJob();

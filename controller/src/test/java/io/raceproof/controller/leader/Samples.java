@@ -66,7 +66,10 @@ final class Samples {
 
   /** Returns an anomaly that occurs at {@code time}, unlike the others. */
   static Witness createAnomalyAt(long signature, Instant time) {
-    Witness base = createAnomaly(signature);
+    return moveWitness(createAnomaly(signature), time);
+  }
+
+  static Witness moveWitness(Witness base, Instant time) {
     long micros = time.toEpochMilli() * 1000;
     return new Witness(
         base.signature(),

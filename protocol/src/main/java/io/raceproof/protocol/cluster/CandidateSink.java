@@ -9,8 +9,8 @@ public interface CandidateSink {
   List<OfferDecision> offerWitnesses(List<WitnessOffer> offers) throws IOException;
 
   /**
-   * Returns once a majority of controllers has stored {@code candidate}, or the leader has shed it
-   * because the queue is full.
+   * Returns once a majority of controllers has stored {@code candidate}, or has marked it
+   * incomplete because the queue and its overflow are full.
    */
   void submitCandidate(PackedCandidate candidate) throws IOException;
 }
