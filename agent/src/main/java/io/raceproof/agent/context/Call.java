@@ -68,6 +68,9 @@ public final class Call implements Joinable {
       AgentRuntime.getBackend().getClock().observePeer(callee.sentMicros());
       last = callee.label();
       instrumented = true;
+      if (callee.keysListed()) {
+        step.scope().keysListed = true;
+      }
     }
     repliedMicros = Step.readClock();
     reply = new Release(traceId, fork.path(), last, true);

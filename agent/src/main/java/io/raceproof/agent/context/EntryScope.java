@@ -22,9 +22,11 @@ final class EntryScope implements EventHold {
   final JoinTable joins;
   final EntryMemory memory;
   volatile @Nullable Task entryTask;
+  volatile boolean keysListed;
 
   private final @Nullable CausalContext caller;
   private @Nullable HeldLocks heldLocks;
+  private @Nullable CheckedKeys checkedKeys;
   private @Nullable Supplier<Redactor> redactorFactory;
   private @Nullable Redactor redactor;
   private volatile Site site;
@@ -58,6 +60,7 @@ final class EntryScope implements EventHold {
     entryPath = caller.label().path().appendStep(0);
     lockDigest = caller.lockDigest();
     detached = caller.detached();
+    keysListed = caller.keysListed();
     joins = new JoinTable(traceId);
     memory = new EntryMemory(joins);
   }
@@ -151,7 +154,13 @@ final class EntryScope implements EventHold {
         sentMicros,
         state.rootEndpointId(),
         state.detached(),
-        state.lockDigest());
+        state.lockDigest(),
+        keysListed);
+  }
+
+  synchronized CheckedKeys getCheckedKeys() {
+    checkedKeys = checkedKeys == null ? new CheckedKeys() : checkedKeys;
+    return checkedKeys;
   }
 
   synchronized boolean holdsLock() {

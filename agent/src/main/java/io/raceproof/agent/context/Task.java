@@ -133,6 +133,19 @@ public final class Task implements Joinable {
     }
   }
 
+  public CheckedKeys getCheckedKeys() {
+    return scope.getCheckedKeys();
+  }
+
+  /** Whether the entry, a caller or a callee that has replied has listed keys by a pattern. */
+  public boolean hasListedKeys() {
+    return scope.keysListed;
+  }
+
+  public void markKeysListed() {
+    scope.keysListed = true;
+  }
+
   /** Whether any task of the entry has acquired a lock and not released it. */
   public boolean holdsLock() {
     return scope.holdsLock();

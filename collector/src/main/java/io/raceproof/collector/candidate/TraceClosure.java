@@ -1,6 +1,7 @@
 package io.raceproof.collector.candidate;
 
 import io.raceproof.analysis.trace.CopiedRequests;
+import io.raceproof.analysis.trace.StoreAliases;
 import io.raceproof.collector.lookup.LookupResult;
 import io.raceproof.protocol.clock.StepPath;
 import io.raceproof.protocol.event.Event;
@@ -78,7 +79,9 @@ final class TraceClosure {
             fetchedEvents.putIfAbsent(
                 new EventKey(event.getId(), event.origin().emitterId()), event));
     CopiedRequests.Separation separation =
-        CopiedRequests.separateRequests(offeredWitness, fetchedEvents.values());
+        CopiedRequests.separateRequests(
+            offeredWitness,
+            StoreAliases.unifyStores(fetchedEvents.values(), offeredWitness.keyHash()));
     witness = separation.witness();
     eventsByTrace.clear();
     eventsByMessage.clear();

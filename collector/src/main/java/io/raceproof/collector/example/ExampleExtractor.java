@@ -1,5 +1,6 @@
 package io.raceproof.collector.example;
 
+import io.raceproof.analysis.trace.StoreAliases;
 import io.raceproof.protocol.cluster.ExampleSource;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.codec.FormatException;
@@ -44,7 +45,8 @@ final class ExampleExtractor {
   private final Map<Long, Trace> traces = new HashMap<>();
   private final Map<Long, List<Event>> deliveriesByMessage = new HashMap<>();
 
-  ExampleExtractor(Collection<Event> events) {
+  ExampleExtractor(Collection<Event> recordedEvents) {
+    Collection<Event> events = StoreAliases.unifyStores(recordedEvents, /* keyHash= */ 0);
     events.stream()
         .collect(Collectors.groupingBy(event -> event.position().traceId()))
         .forEach((id, part) -> traces.put(id, new Trace(id, part)));

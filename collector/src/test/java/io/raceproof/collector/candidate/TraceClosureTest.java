@@ -7,12 +7,14 @@ import io.raceproof.collector.simulation.TraceBuilder.Step;
 import io.raceproof.protocol.clock.Label;
 import io.raceproof.protocol.clock.StepPath;
 import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventId;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.MessageLink;
 import io.raceproof.protocol.event.Origin;
+import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.Signature;
@@ -24,6 +26,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TraceClosureTest {
   private static final long MESSAGE_ID = 7;
@@ -152,6 +155,49 @@ class TraceClosureTest {
     assertThat(retried.listRequiredTraces().get(0).events())
         .extracting(event -> event.origin().instanceId())
         .containsExactly("caller", "caller", "first", "first");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"redis://old/0", "redis://new/0"})
+  void givesAServerWhoseIdentityChangedThatOfTheWitness(String witnessStore) {
+    Access former = Access.of(new Resource("redis://old/0", "stock", ""), AccessType.WRITE);
+    Access current = former.withStore("redis://new/0");
+    Access unrelated = former.withStore("redis://other/0");
+    Access expected = former.withStore(witnessStore);
+    TraceClosure changed =
+        new TraceClosure(
+            new Witness(
+                Signature.of(0, 1, 2),
+                0,
+                Anomaly.NONE,
+                expected.resource().hashKey(),
+                new EventId(PUBLISHER_ID, StepPath.of(1)),
+                new EventId(2, StepPath.of(1)),
+                List.of(),
+                0,
+                0));
+
+    changed.addEvents(
+        List.of(
+            createCommand(1, former),
+            createCommand(2, current, former),
+            createCommand(3, current),
+            createCommand(4, unrelated)));
+
+    assertThat(changed.listRequiredTraces().get(0).events())
+        .containsExactly(
+            createCommand(1, expected),
+            createCommand(2, expected),
+            createCommand(3, expected),
+            createCommand(4, unrelated));
+  }
+
+  /** The command's target is the store of the first of its {@code accesses}. */
+  private static Event createCommand(int step, Access... accesses) {
+    Event event = createEvent(PUBLISHER_ID, step, EventKind.COMMAND, "shop", step);
+    return event
+        .withAccesses(List.of(accesses))
+        .withOperation(event.operation().withTarget(accesses[0].resource().store()));
   }
 
   /** Two instances receive one call. The first ends after one access of {@code firstType}. */

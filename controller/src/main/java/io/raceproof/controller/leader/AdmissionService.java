@@ -159,10 +159,11 @@ final class AdmissionService implements CandidateSink {
 
   private static boolean isUntested(ControllerState state, Witness witness) {
     return state
-        .getSignatures()
-        .getHistory(witness.signature())
-        .getClassHistory(witness)
-        .replayCount() == 0;
+            .getSignatures()
+            .getHistory(witness.signature())
+            .getClassHistory(witness)
+            .replayCount()
+        == 0;
   }
 
   void expireOffers() {

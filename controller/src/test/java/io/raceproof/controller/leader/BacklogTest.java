@@ -57,7 +57,8 @@ class BacklogTest {
     leader.submitWitness(bug);
 
     assertThat(leader.leaseJob().decodeCandidate().witness()).isEqualTo(bug);
-    assertThat(leader.leaseJob().decodeCandidate().witness().first()).isEqualTo(offers.get(0).witness().first());
+    assertThat(leader.leaseJob().decodeCandidate().witness().first())
+        .isEqualTo(offers.get(0).witness().first());
   }
 
   @Test
@@ -82,7 +83,8 @@ class BacklogTest {
     }
     leader.startTerm();
 
-    Witness fresh = Samples.moveWitness(createWitness(CLASS_COUNT + 1, 1, Anomaly.NONE), leader.now);
+    Witness fresh =
+        Samples.moveWitness(createWitness(CLASS_COUNT + 1, 1, Anomaly.NONE), leader.now);
 
     assertThat(getQueue().waiting()).isEqualTo(CLASS_COUNT);
     assertThat(leader.offerWitness(fresh).accepted()).isTrue();
@@ -96,7 +98,8 @@ class BacklogTest {
     assertThat(getQueue().shed()).isZero();
 
     for (int second = 0; second < 120; second++) {
-      assertThat(leader.offerWitness(createAnomalyAt(CLASS_COUNT, leader.now)).retained()).isFalse();
+      assertThat(leader.offerWitness(createAnomalyAt(CLASS_COUNT, leader.now)).retained())
+          .isFalse();
       leader.advanceSeconds(1);
     }
 
@@ -184,12 +187,17 @@ class BacklogTest {
     }
   }
 
-  /** Offers a new occurrence of every class once per second, and submits the accepted ones. No job completes. */
+  /**
+   * Offers a new occurrence of every class once per second, and submits the accepted ones. No job
+   * completes.
+   */
   private void fillQueue() throws IOException {
     for (int second = 0; second < 45; second++) {
-      List<WitnessOffer> remaining = 
+      List<WitnessOffer> remaining =
           offers.subList(getQueue().waiting(), CLASS_COUNT).stream()
-              .map(offer -> new WitnessOffer(Samples.moveWitness(offer.witness(), leader.now), true, 1))
+              .map(
+                  offer ->
+                      new WitnessOffer(Samples.moveWitness(offer.witness(), leader.now), true, 1))
               .toList();
       List<OfferDecision> decisions = sink.offerWitnesses(remaining);
       for (int index = 0; index < remaining.size(); index++) {

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param label the call's fork label in a request; the callee's released label in a response
  * @param sentMicros the sender's hybrid clock
+ * @param keysListed whether the trace has listed keys by a pattern, as far as the sender knows
  */
 public record CausalContext(
     long traceId,
@@ -20,13 +21,26 @@ public record CausalContext(
     long sentMicros,
     int rootEndpointId,
     boolean detached,
-    int lockDigest) {
+    int lockDigest,
+    boolean keysListed) {
   public static final String HEADER_NAME = "raceproof-context";
 
   private static final int VERSION = 1;
   private static final int MAX_HEADER_LENGTH = 8192;
   private static final int DETACHED_FLAG = 1;
   private static final int LOCKED_FLAG = 2;
+  private static final int KEYS_LISTED_FLAG = 4;
+
+  public CausalContext(
+      long traceId,
+      Label label,
+      long traceStartMicros,
+      long sentMicros,
+      int rootEndpointId,
+      boolean detached,
+      int lockDigest) {
+    this(traceId, label, traceStartMicros, sentMicros, rootEndpointId, detached, lockDigest, false);
+  }
 
   /**
    * Returns null for a header that is malformed or of another version, which starts a new trace.
@@ -51,7 +65,8 @@ public record CausalContext(
           traceStartMicros + reader.readSignedVarLong(),
           reader.readInt(),
           (flags & DETACHED_FLAG) != 0,
-          (flags & LOCKED_FLAG) != 0 ? reader.readInt() : 0);
+          (flags & LOCKED_FLAG) != 0 ? reader.readInt() : 0,
+          (flags & KEYS_LISTED_FLAG) != 0);
     } catch (FormatException | IllegalArgumentException malformed) {
       return null;
     }
@@ -60,7 +75,10 @@ public record CausalContext(
   public Bytes encode() {
     ByteWriter writer = new ByteWriter(64);
     writer.writeByte(
-        VERSION << 4 | (detached ? DETACHED_FLAG : 0) | (lockDigest != 0 ? LOCKED_FLAG : 0));
+        VERSION << 4
+            | (detached ? DETACHED_FLAG : 0)
+            | (lockDigest != 0 ? LOCKED_FLAG : 0)
+            | (keysListed ? KEYS_LISTED_FLAG : 0));
     writer.writeLong(traceId);
     label.writeTo(writer);
     writer.writeVarLong(traceStartMicros);

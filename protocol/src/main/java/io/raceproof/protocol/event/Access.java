@@ -7,6 +7,10 @@ public record Access(Resource resource, AccessType type, ValueSummary before, Va
     return new Access(resource, type, ValueSummary.UNKNOWN, ValueSummary.UNKNOWN);
   }
 
+  public Access withStore(String store) {
+    return new Access(new Resource(store, resource.key(), resource.field()), type, before, after);
+  }
+
   public boolean isUnitIncrement() {
     return type == AccessType.INCREMENT
         && after.kind() == ValueSummary.Kind.NUMBER

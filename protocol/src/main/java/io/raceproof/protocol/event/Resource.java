@@ -17,6 +17,9 @@ public record Resource(String store, String key, String field) {
    */
   public static final String LOCK_FIELD = "(lock holder)";
 
+  /** The field of a key's time to live. */
+  public static final String TTL_FIELD = "(time to live)";
+
   /**
    * Returns the part of an identity {@code store} that all shards share and no failover changes.
    */
@@ -26,6 +29,11 @@ public record Resource(String store, String key, String field) {
 
   public boolean isLock() {
     return field.equals(LOCK_FIELD);
+  }
+
+  /** Whether the field is one of the constants, and so no recorded text. */
+  public boolean hasSyntheticField() {
+    return isLock() || field.equals(TTL_FIELD);
   }
 
   /** Returns the hash of store and key, which selects the shard. */

@@ -18,7 +18,7 @@ class CausalContextTest {
             List.of(StepPath.of(1, 4), StepPath.valueOf("3.d.2")),
             true);
     CausalContext context =
-        new CausalContext(-7, label, START_MICROS, START_MICROS + 900, -3, true, 12);
+        new CausalContext(-7, label, START_MICROS, START_MICROS + 900, -3, true, 12, true);
     assertThat(CausalContext.parseHeader(context.formatHeader())).isEqualTo(context);
     assertThat(label.path()).hasToString("3.d.200");
   }

@@ -84,7 +84,9 @@ final class Substitution implements ValueRewriter, WordRewriter.Words {
     return new Resource(
         resource.store(),
         rewriter.rewriteText("key", resource.key()),
-        resource.isLock() ? resource.field() : rewriter.rewriteText("field", resource.field()));
+        resource.hasSyntheticField()
+            ? resource.field()
+            : rewriter.rewriteText("field", resource.field()));
   }
 
   @Override

@@ -16,17 +16,22 @@ import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Protocol;
+import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.Site;
 import io.raceproof.stores.redis.model.CommandTable;
 import io.raceproof.stores.redis.model.KeyEffect;
 import io.raceproof.stores.redis.model.RedisClassifier;
 import io.raceproof.stores.redis.model.RedisCommand;
 import io.raceproof.stores.redis.model.RedisRequest;
+import io.raceproof.stores.redis.model.RedisScripts;
 import io.raceproof.stores.redis.model.RedisValue;
 import io.raceproof.stores.redis.model.Resp;
+import io.raceproof.stores.redis.model.ScriptKeys;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +55,8 @@ final class CommandCall implements RedisCall, ContentSource {
   private final Site site;
 
   private final @Nullable Bytes listedPattern;
+  private final boolean followsListing;
+  private final List<CheckedExpiry> expiries;
   private volatile RedisValue preImage = RedisValue.Nil.INSTANCE;
   private volatile long probedTtlMillis;
   private @Nullable RedisValue reply;
@@ -67,6 +74,8 @@ final class CommandCall implements RedisCall, ContentSource {
     this.request = request;
     RedisCommand command = request.transaction() ? null : request.commands().get(0);
     listedPattern = KeyListings.trackPattern(step.getTask(), command);
+    followsListing = step.getTask().hasListedKeys();
+    expiries = CheckedExpiry.trackCommands(step.getTask().getCheckedKeys(), request);
     this.site = site;
   }
 
@@ -124,7 +133,7 @@ final class CommandCall implements RedisCall, ContentSource {
     }
     return step.gate(
         endpoint.createOperation(request.toBytes(), Completion.PENDING),
-        listAccesses(request, RedisClassifier.findEffects(request, null), listedPattern));
+        listAccesses(request, RedisClassifier.findEffects(request, null), key -> key));
   }
 
   @Override
@@ -232,10 +241,8 @@ final class CommandCall implements RedisCall, ContentSource {
     return new EventContent(
         new Operation(
             Protocol.REDIS, store, redactedRequest.toBytes(), response, completion, hints),
-        listAccesses(
-            redactedRequest,
-            effects,
-            listedPattern == null ? null : redaction.redactBytes(null, listedPattern)),
+        addFormerStore(
+            listAccesses(redactedRequest, effects, key -> redaction.redactBytes(null, key))),
         RedisClassifier.listMessageLinks(effects));
   }
 
@@ -245,12 +252,52 @@ final class CommandCall implements RedisCall, ContentSource {
   }
 
   private List<Access> listAccesses(
-      RedisRequest recorded, List<KeyEffect> effects, @Nullable Bytes pattern) {
+      RedisRequest recorded, List<KeyEffect> effects, UnaryOperator<Bytes> keyRedactor) {
     List<Access> accesses = RedisClassifier.listAccesses(store, recorded, effects);
-    return pattern == null
+    if (!isRejected()) {
+      expiries.forEach(expiry -> accesses.add(expiry.toAccess(store, recorded)));
+      addUndeclaredAccesses(recorded, keyRedactor, accesses);
+    }
+    if (followsListing) {
+      Resource pattern =
+          listedPattern == null
+              ? null
+              : RedisClassifier.createResource(store, keyRedactor.apply(listedPattern));
+      accesses.addAll(KeyListings.listAccesses(pattern, recorded, accesses));
+    }
+    return accesses;
+  }
+
+  /** Whether the server executed no command, as for a missing script or an aborted transaction. */
+  private boolean isRejected() {
+    return reply != null
+        && (RedisScripts.isMissingScript(reply)
+            || (request.transaction() && !(reply instanceof RedisValue.Array)));
+  }
+
+  private void addUndeclaredAccesses(
+      RedisRequest recorded, UnaryOperator<Bytes> keyRedactor, List<Access> accesses) {
+    for (int index = 0; index < request.commands().size(); index++) {
+      ScriptKeys keys = ScriptCache.findKeys(request.commands().get(index));
+      if (keys.hasUnknownKey()) {
+        AgentRuntime.getBackend().countUnwatched("redis", "key that a script computes");
+      }
+      for (KeyEffect.Opaque effect : keys.listEffects(recorded.commands().get(index))) {
+        accesses.add(
+            Access.of(
+                RedisClassifier.createResource(store, keyRedactor.apply(effect.key())),
+                effect.type()));
+      }
+    }
+  }
+
+  /** Repeats {@code accesses} under the former identity. Collectors keep one of the two. */
+  private List<Access> addFormerStore(List<Access> accesses) {
+    String former = AgentRuntime.getBackend().isReplay() ? null : endpoint.findFormerStore();
+    return former == null || former.equals(store)
         ? accesses
-        : KeyListings.addAccesses(
-            RedisClassifier.createResource(store, pattern), recorded, accesses);
+        : Stream.concat(accesses.stream(), accesses.stream().map(each -> each.withStore(former)))
+            .toList();
   }
 
   private void endCall(Completion outcome) {

@@ -12,15 +12,19 @@ import io.raceproof.stores.redis.model.RedisCommand;
 import io.raceproof.stores.redis.model.RedisRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the pattern of a KEYS or SCAN a resource, like a SQL predicate. The listing reads it, and
  * the same task writes it by creating a matching key, so that two check-then-create tasks conflict.
- * Thread-safe.
+ * The trace's other tasks do not know the pattern, so they write the patterns {@code PREFIX:*} of
+ * the keys that they create. Thread-safe.
  */
 final class KeyListings {
   private static final WeakIdentityMap<Task, Bytes> LATEST_PATTERNS = new WeakIdentityMap<>();
+
+  private static final int MAX_PREFIX_COUNT = 6;
 
   /** Spares processes that list no keys a lookup for each command. */
   private static volatile boolean anyListed;
@@ -32,31 +36,60 @@ final class KeyListings {
     Bytes pattern = command == null ? null : findPattern(command);
     if (pattern != null) {
       anyListed = true;
+      task.markKeysListed();
       LATEST_PATTERNS.put(task, pattern);
     }
     return anyListed ? LATEST_PATTERNS.get(task) : null;
   }
 
-  /** Returns the {@code accesses} of {@code request}, followed by those to {@code pattern}. */
-  static List<Access> addAccesses(Resource pattern, RedisRequest request, List<Access> accesses) {
-    List<Access> extended = new ArrayList<>(accesses);
-    if (!request.transaction() && findPattern(request.commands().get(0)) != null) {
-      extended.add(
-          new Access(pattern, AccessType.READ, ValueSummary.UNKNOWN, ValueSummary.UNKNOWN));
+  /**
+   * Returns the accesses of {@code request} to patterns, given its {@code accesses} to keys. {@code
+   * pattern} is null if another task made the listing.
+   */
+  static List<Access> listAccesses(
+      @Nullable Resource pattern, RedisRequest request, List<Access> accesses) {
+    List<Access> patternAccesses = new ArrayList<>();
+    if (pattern != null
+        && !request.transaction()
+        && findPattern(request.commands().get(0)) != null) {
+      patternAccesses.add(Access.of(pattern, AccessType.READ));
     }
-    Glob glob = new Glob(pattern.key());
-    accesses.stream()
-        .filter(access -> access.type() == AccessType.WRITE || access.type() == AccessType.CLAIM)
-        .map(access -> access.resource().key())
-        .filter(glob::matches)
-        .distinct()
-        .map(key -> new Resource(pattern.store(), pattern.key(), key))
-        .forEach(
-            match ->
-                extended.add(
-                    new Access(
-                        match, AccessType.WRITE, ValueSummary.UNKNOWN, ValueSummary.UNKNOWN)));
-    return extended;
+    Glob glob = pattern == null ? null : new Glob(pattern.key());
+    for (Resource key :
+        accesses.stream()
+            .filter(KeyListings::mayCreateKey)
+            .map(access -> access.resource().withoutField())
+            .distinct()
+            .toList()) {
+      if (pattern == null) {
+        listPrefixPatterns(key.key())
+            .forEach(prefix -> patternAccesses.add(createWrite(prefix, key)));
+      } else if (Objects.requireNonNull(glob).matches(key.key())) {
+        patternAccesses.add(createWrite(pattern.key(), key));
+      }
+    }
+    return patternAccesses;
+  }
+
+  private static boolean mayCreateKey(Access access) {
+    return access.type().isWrite()
+        && access.type() != AccessType.DELETE
+        && access.after().kind() != ValueSummary.Kind.ABSENT
+        && !access.resource().hasSyntheticField();
+  }
+
+  private static List<String> listPrefixPatterns(String key) {
+    List<String> patterns = new ArrayList<>();
+    for (int index = key.indexOf(':');
+        index >= 0 && patterns.size() < MAX_PREFIX_COUNT;
+        index = key.indexOf(':', index + 1)) {
+      patterns.add(key.substring(0, index + 1) + "*");
+    }
+    return patterns;
+  }
+
+  private static Access createWrite(String pattern, Resource key) {
+    return Access.of(new Resource(key.store(), pattern, key.key()), AccessType.WRITE);
   }
 
   private static @Nullable Bytes findPattern(RedisCommand command) {

@@ -10,6 +10,7 @@ import io.raceproof.stores.redis.model.RedisSeedHints;
 import io.raceproof.stores.redis.model.RedisValue;
 import java.net.InetSocketAddress;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The database that a connection addresses. Thread-safe. */
 final class RedisEndpoint {
@@ -58,6 +59,12 @@ final class RedisEndpoint {
       cachedStore = cached;
     }
     return cached.store;
+  }
+
+  /** Returns the identity that the store had before a recent change, or null. */
+  @Nullable String findFormerStore() {
+    String name = server.findFormerName();
+    return name == null ? null : new RedisIdentity(name, database).toString();
   }
 
   /** Returns an operation on this database that has no response. */

@@ -5,6 +5,7 @@ import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.stores.redis.model.RedisCommand;
 import io.raceproof.stores.redis.model.RedisRequest;
 import io.raceproof.stores.redis.model.RedisScripts;
+import io.raceproof.stores.redis.model.ScriptKeys;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -19,8 +20,17 @@ final class ScriptCache {
   private static final int MAX_TOTAL_BYTES = 2 << 20;
   private static final long ENTRY_BYTES = 192;
   private static final Map<String, Bytes> BODIES_BY_DIGEST = new ConcurrentHashMap<>();
-  private static final Map<Bytes, ScriptNames> NAMES_BY_BODY = new ConcurrentHashMap<>();
+  private static final Map<Bytes, ParsedScript> SCRIPTS_BY_BODY = new ConcurrentHashMap<>();
   private static final AtomicLong TOTAL_BYTES = new AtomicLong();
+
+  private record ParsedScript(ScriptNames names, ScriptKeys keys) {
+    static final ParsedScript NONE = new ParsedScript(ScriptNames.NONE, ScriptKeys.NONE);
+
+    static ParsedScript of(Bytes body) {
+      String text = body.toUtf8();
+      return new ParsedScript(ScriptNames.parseScript(text), ScriptKeys.parseScript(text));
+    }
+  }
 
   private ScriptCache() {}
 
@@ -29,8 +39,8 @@ final class ScriptCache {
     if (bodyIndex >= 0 && TOTAL_BYTES.get() < MAX_TOTAL_BYTES) {
       Bytes body = command.getArgument(bodyIndex);
       if (body.length() < MAX_TOTAL_BYTES - TOTAL_BYTES.get()
-          && !NAMES_BY_BODY.containsKey(body)
-          && NAMES_BY_BODY.putIfAbsent(body, ScriptNames.parseScript(body.toUtf8())) == null) {
+          && !SCRIPTS_BY_BODY.containsKey(body)
+          && SCRIPTS_BY_BODY.putIfAbsent(body, ParsedScript.of(body)) == null) {
         BODIES_BY_DIGEST.put(RedisScripts.computeDigest(body), body);
         TOTAL_BYTES.addAndGet(ENTRY_BYTES + body.length());
         AgentMemory.getBudget().addBytes(ENTRY_BYTES + body.length());
@@ -40,6 +50,15 @@ final class ScriptCache {
 
   /** Returns the names in the script that {@code command} runs, if its body is known. */
   static ScriptNames findNames(RedisCommand command) {
+    return findScript(command).names();
+  }
+
+  /** Returns the undeclared keys of the script that {@code command} runs, if its body is known. */
+  static ScriptKeys findKeys(RedisCommand command) {
+    return RedisScripts.isScript(command) ? findScript(command).keys() : ScriptKeys.NONE;
+  }
+
+  private static ParsedScript findScript(RedisCommand command) {
     int bodyIndex = RedisScripts.findBodyIndex(command);
     String digest = bodyIndex < 0 ? RedisScripts.findDigest(command) : null;
     Bytes body =
@@ -47,10 +66,10 @@ final class ScriptCache {
             ? command.getArgument(bodyIndex)
             : digest == null ? null : BODIES_BY_DIGEST.get(digest);
     if (body == null) {
-      return ScriptNames.NONE;
+      return ParsedScript.NONE;
     }
-    ScriptNames names = NAMES_BY_BODY.get(body);
-    return names == null ? ScriptNames.parseScript(body.toUtf8()) : names;
+    ParsedScript script = SCRIPTS_BY_BODY.get(body);
+    return script == null ? ParsedScript.of(body) : script;
   }
 
   static List<Bytes> findScripts(RedisRequest request, RedisRedaction redaction) {

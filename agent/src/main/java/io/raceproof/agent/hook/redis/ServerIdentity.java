@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class ServerIdentity {
   private static final Pattern REPLICATION_ID =
       Pattern.compile("master_replid:(?!0{16})([0-9a-f]{16})");
+  private static final Pattern PREVIOUS_REPLICATION_ID =
+      Pattern.compile("master_replid2:(?!0{16})([0-9a-f]{16})");
   private static final RedisCommand INFO = RedisCommand.of("INFO", "replication");
 
   /**
@@ -25,14 +27,21 @@ final class ServerIdentity {
       RedisCommand.of("EVAL", "return redis.call('INFO', 'replication')", 1, "raceproof");
 
   private static final int MAX_ADDRESS_COUNT = 4096;
+
+  /** The collectors' default horizon. */
+  private static final long FORMER_NAME_SECONDS = 60;
+
   private static final long REFUSAL_BACKOFF_SECONDS = 60;
   private static final Map<String, ServerIdentity> BY_ADDRESS = new ConcurrentHashMap<>();
 
   private final String address;
   private volatile String name;
+  private volatile @Nullable FormerName formerName;
   private volatile long nextProbeSecond;
   private volatile boolean acceptsKeylessCommands;
   private volatile @Nullable SentProbe latestProbe;
+
+  private record FormerName(String name, long endSecond) {}
 
   private record SentProbe(ProbeConnection connection, Probe probe) {}
 
@@ -51,6 +60,14 @@ final class ServerIdentity {
   /** Returns the latest replication id, or the address if there is none. */
   String getName() {
     return name;
+  }
+
+  /** Returns the replication id that this process knew the server's data by until recently. */
+  @Nullable String findFormerName() {
+    FormerName former = formerName;
+    return former != null && System.currentTimeMillis() / 1000 <= former.endSecond
+        ? former.name
+        : null;
   }
 
   void allowKeylessCommands() {
@@ -97,6 +114,15 @@ final class ServerIdentity {
     latestProbe = new SentProbe(connection, probe);
   }
 
+  /** Returns the id of the primary that the server replaced, if this process has used that one. */
+  private static @Nullable String findKnownPreviousId(String info) {
+    Matcher id = PREVIOUS_REPLICATION_ID.matcher(info);
+    String previous = id.find() ? id.group(1) : null;
+    return BY_ADDRESS.values().stream().anyMatch(other -> other.name.equals(previous))
+        ? previous
+        : null;
+  }
+
   private void applyReply(@Nullable RedisValue reply, long second) {
     if (reply == null) {
       nextProbeSecond = second + 1;
@@ -106,10 +132,12 @@ final class ServerIdentity {
       }
       return;
     }
-    Matcher id =
-        REPLICATION_ID.matcher(reply instanceof RedisValue.Text text ? text.value().toUtf8() : "");
+    String info = reply instanceof RedisValue.Text text ? text.value().toUtf8() : "";
+    Matcher id = REPLICATION_ID.matcher(info);
     if (id.find()) {
       if (!id.group(1).equals(name)) {
+        String former = name.equals(address) ? findKnownPreviousId(info) : name;
+        formerName = former == null ? null : new FormerName(former, second + FORMER_NAME_SECONDS);
         name = id.group(1);
       }
       nextProbeSecond = second + 1;

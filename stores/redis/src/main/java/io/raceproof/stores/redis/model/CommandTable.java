@@ -56,6 +56,12 @@ public final class CommandTable {
     return spec == null ? List.of() : spec.keyFinder().apply(command);
   }
 
+  /** Returns the access of {@code command} to each of its keys while its reply is unknown. */
+  public static @Nullable AccessType findPresumedType(RedisCommand command) {
+    CommandSpec spec = findSpec(command);
+    return spec == null ? null : spec.presumedType();
+  }
+
   static @Nullable CommandSpec findSpec(RedisCommand command) {
     return SPECS.get(command.name());
   }
@@ -165,7 +171,9 @@ public final class CommandTable {
         .addRow("XADD", APPEND, SequenceCommands::interpretStreamAdd)
         .addRow("XRANGE XREVRANGE", READ, SequenceCommands::interpretStreamRange)
         .addRow("XLEN", READ, FieldCommands::interpretSize)
-        .addOpaqueRow("XACK XDEL XTRIM", null);
+        .addRow("XDEL", DELETE, SequenceCommands::interpretStreamDelete)
+        .addOpaqueRow("XTRIM", DELETE)
+        .addOpaqueRow("XACK", null);
     new Section(KeyType.STREAM, command -> RedisPoll.of(command).keys())
         .addRow("XREAD XREADGROUP XCLAIM XAUTOCLAIM", READ, SequenceCommands::interpretPoll);
   }

@@ -100,6 +100,17 @@ final class SequenceCommands {
     }
   }
 
+  /** An id without a sequence number names sequence number 0. */
+  static void interpretStreamDelete(Exchange exchange) {
+    List<Bytes> ids =
+        exchange.command().getArgumentsFrom(1).stream()
+            .map(id -> id.toUtf8().contains("-") ? id : Bytes.ofUtf8(id.toUtf8() + "-0"))
+            .distinct()
+            .toList();
+    Cell before = exchange.getCountedCell(exchange.reply().asLong(), ids.size());
+    ids.forEach(id -> exchange.addFieldAccess(id, AccessType.DELETE, before, Cell.ABSENT));
+  }
+
   static void interpretStreamRange(Exchange exchange) {
     RedisCommand command = exchange.command();
     Map<Bytes, Cell> entries =

@@ -41,6 +41,8 @@ class RedisClassifierTest {
       EVAL body 1 k arg | :1               | UPDATE k UNKNOWN>UNKNOWN
       EVALSHA abc 1 k   | -NOSCRIPT        | ''
       INCR k            | -WRONGTYPE       | ''
+      XDEL k 1-1        | :1               | DELETE k UNKNOWN>UNKNOWN
+      XTRIM k MAXLEN 0  | :1               | DELETE k UNKNOWN>UNKNOWN
       EXPIRE k 5        | :1               | ''
       """)
   void classifiesCommandByItsReply(String command, String reply, String expected) {
