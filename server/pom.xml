@@ -70,6 +70,10 @@
       <artifactId>raceproof-emitter</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.raceproof</groupId>
+      <artifactId>raceproof-test-support</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

@@ -88,7 +88,7 @@ public final class Controller implements Closeable {
             MAINTENANCE_INTERVAL,
             () -> {
               if (isLeader()) {
-                requireServices().runMaintenance();
+                runMaintenance();
               }
             });
   }
@@ -135,20 +135,46 @@ public final class Controller implements Closeable {
         : current.getService(type);
   }
 
+  /** Returns the time of the collectors' seals. Only the leader knows it. */
+  public Instant getClusterTime() throws IOException {
+    return requireServices().getClusterTime();
+  }
+
+  private void runMaintenance() throws IOException {
+    LeaderServices current = requireServices();
+    current.runMaintenance();
+    if (current.hasWrongClock()) {
+      // Their clock must not jump, so they start again as in a new term.
+      current.saveCounts();
+      replaceServices(current, current.getClusterTime());
+    }
+  }
+
+  private synchronized void replaceServices(LeaderServices outdated, Instant clusterTime) {
+    if (outdated.equals(services)) {
+      LOG.warn(
+          "The system time {} is wrong; continuing with the collectors' time {}",
+          Instant.now(),
+          clusterTime);
+      services = createServices(clusterTime);
+    }
+  }
+
+  private LeaderServices createServices(Instant startAt) {
+    long startNanos = System.nanoTime();
+    return new LeaderServices(
+        raft,
+        state,
+        blobs,
+        configuration,
+        () -> startAt.plusNanos(System.nanoTime() - startNanos).truncatedTo(ChronoUnit.MILLIS));
+  }
+
   private synchronized LeaderServices requireServices() throws NoLeaderException {
     long term = raft.requireLeaderTerm();
     if (services == null || servicesTerm != term) {
       LOG.info("{} is the leader in term {}", raft.getNodeId(), term);
-      Instant startAt = Instant.now();
-      long startNanos = System.nanoTime();
-      services =
-          new LeaderServices(
-              raft,
-              state,
-              blobs,
-              configuration,
-              () ->
-                  startAt.plusNanos(System.nanoTime() - startNanos).truncatedTo(ChronoUnit.MILLIS));
+      services = createServices(Instant.now());
       servicesTerm = term;
     }
     return services;

@@ -44,6 +44,11 @@ public final class LookupClient {
       Map<Long, PeerMessage.LookupReply> replies,
       Consumer<LookupResult> onResult,
       Runnable onFailure) {
+    boolean hasFinalReply(Member member) {
+      PeerMessage.LookupReply reply = replies.get(member.incarnation());
+      return reply != null && !reply.interim();
+    }
+
     boolean isLarge() {
       return request.maxReplyBytes() > SMALL_REPLY_BYTES;
     }
@@ -151,7 +156,7 @@ public final class LookupClient {
     Lookup lookup = lookups.get(requestId);
     if (lookup != null) {
       peers.getMap().collectors().stream()
-          .filter(member -> !lookup.replies.containsKey(member.incarnation()))
+          .filter(member -> !lookup.hasFinalReply(member))
           .forEach(member -> peers.sendMessage(member, lookup.request));
       scheduler.scheduleTask(RETRY_MICROS, () -> sendUntilAnswered(requestId));
     }

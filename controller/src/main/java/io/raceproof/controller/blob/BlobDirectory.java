@@ -96,6 +96,19 @@ public final class BlobDirectory implements BlobStore {
     return verifiedIds.contains(id);
   }
 
+  /**
+   * Registers a file of {@code id} that an operator has copied into the directory. A shorter one
+   * may still be in transfer.
+   */
+  synchronized void registerRestoredFile(BlobId id) throws IOException {
+    Path path = getPath(id);
+    if (!containsBlob(id) && Files.exists(path) && Files.size(path) == id.byteCount()) {
+      Directories.forcePath(path);
+      Directories.forcePath(directory);
+      unreferencedScanCounts.put(id, 0);
+    }
+  }
+
   /** Whether a file has the name of {@code id}. Its content may be corrupt. */
   synchronized boolean containsBlob(BlobId id) {
     return unreferencedScanCounts.containsKey(id);

@@ -88,6 +88,7 @@ final class BlobRepair {
   /** Checks the local file of {@code id}, if there is one. */
   void verifyBlob(BlobId id) {
     try {
+      local.registerRestoredFile(id);
       if (local.containsBlob(id)) {
         local.readBlob(id);
       }

@@ -1,5 +1,6 @@
 package io.raceproof.controller.leader;
 
+import io.raceproof.controller.raft.NoLeaderException;
 import io.raceproof.controller.state.ControllerState;
 import io.raceproof.controller.state.EpochMicros;
 import io.raceproof.controller.state.Roster;
@@ -11,6 +12,7 @@ import io.raceproof.protocol.cluster.WindowDefect;
 import io.raceproof.protocol.status.EventCounts;
 import io.raceproof.protocol.status.WindowStatus;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -34,6 +36,8 @@ final class CoverageTracker {
 
   /** A smaller difference from a status's clock may be its time in transit. */
   private static final long MAX_TRANSIT_MICROS = 2_000_000;
+
+  private static final Duration FIRST_STATUS_TIMEOUT = Duration.ofSeconds(3);
 
   private final StateAccess access;
   private final Map<Long, CollectorStatus> statuses = new HashMap<>();
@@ -66,6 +70,16 @@ final class CoverageTracker {
     return access
         .getTime()
         .plus(offsets.length == 0 ? 0 : offsets[offsets.length / 2], ChronoUnit.MICROS);
+  }
+
+  /** Like {@link #getClusterTime}, but throws while a new leader expects its first status. */
+  Instant requireClusterTime(ControllerState state) throws NoLeaderException {
+    if (statuses.isEmpty()
+        && !state.getMembership().getMap().collectors().isEmpty()
+        && access.getTime().isBefore(termStartAt.plus(FIRST_STATUS_TIMEOUT))) {
+      throw new NoLeaderException("the leader has not yet received the collectors' time");
+    }
+    return getClusterTime();
   }
 
   /** Whether a missing seal of the emitter may be due to this leader's start or to a failover. */
@@ -193,7 +207,7 @@ final class CoverageTracker {
         DefectSummary.summarizeDefects(state.getRoster(), listDefects(state), getClusterTime()));
   }
 
-  void saveCounts() throws IOException {
+  void saveCounts(long shedClassCount) throws IOException {
     access.commitCommand(
         access.callLocked(
             state -> {
@@ -209,7 +223,10 @@ final class CoverageTracker {
                   .keySet()
                   .removeIf(emitterId -> roster.findEntry(emitterId).isEmpty());
               return new StateCommand.SaveCoverage(
-                  listWindowCounts(state), listUnsavedProgress(roster), getClusterTime());
+                  listWindowCounts(state),
+                  listUnsavedProgress(roster),
+                  shedClassCount,
+                  getClusterTime());
             }));
   }
 

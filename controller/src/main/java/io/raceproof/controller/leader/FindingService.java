@@ -18,6 +18,7 @@ import io.raceproof.protocol.finding.FindingState;
 import io.raceproof.protocol.finding.Severity;
 import io.raceproof.protocol.json.Json;
 import java.io.IOException;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -55,13 +56,18 @@ final class FindingService implements FindingStore {
 
   private final StateAccess access;
   private final AdmissionService admission;
+  private final CoverageTracker coverage;
   private final Announcements announcements;
   private final Supplier<Configuration> configuration;
 
   FindingService(
-      StateAccess access, AdmissionService admission, Supplier<Configuration> configuration) {
+      StateAccess access,
+      AdmissionService admission,
+      CoverageTracker coverage,
+      Supplier<Configuration> configuration) {
     this.access = access;
     this.admission = admission;
+    this.coverage = coverage;
     this.configuration = configuration;
     announcements = new Announcements(access, this::describeGroup);
   }
@@ -181,11 +187,12 @@ final class FindingService implements FindingStore {
               + groupId.get()
               + " removes all variants");
     }
+    Instant deletedAt = access.callLocked(coverage::requireClusterTime);
     for (String memberId :
         Stream.concat(listSameQuestion(id).stream().map(Finding::id), Stream.of(id))
             .distinct()
             .toList()) {
-      access.commitCommand(new StateCommand.DeleteFinding(memberId, access.getTime()));
+      access.commitCommand(new StateCommand.DeleteFinding(memberId, deletedAt));
     }
   }
 

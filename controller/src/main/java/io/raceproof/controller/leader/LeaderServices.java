@@ -28,6 +28,8 @@ public final class LeaderServices {
   private final ReportReviewer reviewer;
   private final RetryService retries;
   private final LostBlobReviewer lostBlobs;
+  private final StatusService status;
+  private final ClockMonitor clockMonitor = new ClockMonitor();
   private final List<Object> services;
   private Instant nextSaveAt;
   private Instant nextReviewAt;
@@ -49,8 +51,8 @@ public final class LeaderServices {
     reviewer = new ReportReviewer(access, nodes, coverage);
     retries = new RetryService(access, nodes);
     lostBlobs = new LostBlobReviewer(access, blobs);
-    FindingService findings = new FindingService(access, admission, configuration);
-    StatusService status =
+    FindingService findings = new FindingService(access, admission, coverage, configuration);
+    status =
         new StatusService(
             access,
             new StatusService.Sources(
@@ -106,9 +108,21 @@ public final class LeaderServices {
     }
   }
 
-  /** Replicates the occurrence, window and event counts that only this leader's memory holds. */
+  /** Returns the time that the collectors agree on, or the clock's until one has reported it. */
+  public Instant getClusterTime() throws IOException {
+    return access.callLocked(state -> coverage.getClusterTime());
+  }
+
+  /** Whether the clock stays far from {@link #getClusterTime}. Call it after each maintenance. */
+  public boolean hasWrongClock() throws IOException {
+    return clockMonitor.hasLastingError(access.getTime(), getClusterTime());
+  }
+
+  /**
+   * Replicates the occurrence, window, event and shed counts that only this leader's memory holds.
+   */
   public void saveCounts() throws IOException {
     admission.saveOccurrences();
-    coverage.saveCounts();
+    coverage.saveCounts(access.callLocked(state -> status.countShedClasses()));
   }
 }

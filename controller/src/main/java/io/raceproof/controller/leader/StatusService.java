@@ -50,6 +50,7 @@ final class StatusService implements StatusSource {
   private final StateAccess access;
   private final Sources sources;
   private final Instant reportsDueAt;
+  private long earlierShedCount;
 
   record Sources(
       String leaderId,
@@ -65,6 +66,12 @@ final class StatusService implements StatusSource {
     this.access = access;
     this.sources = sources;
     reportsDueAt = access.getTime().plus(FIRST_REPORT_TIMEOUT);
+    access.runLocked(state -> earlierShedCount = state.getJobs().getShedClassCount());
+  }
+
+  /** Includes the classes that earlier leaders have shed. The caller holds the state's lock. */
+  long countShedClasses() {
+    return earlierShedCount + sources.admission().getUntestedClasses().getShedCount();
   }
 
   @Override
@@ -233,7 +240,7 @@ final class StatusService implements StatusSource {
         state.getJobs().getCompletedCount(),
         state.getJobs().getRejectedProofCount(),
         untested.getDeferredCount(),
-        untested.getShedCount(),
+        countShedClasses(),
         sources.nodes().countSlots(),
         waiting.isEmpty()
             ? 0

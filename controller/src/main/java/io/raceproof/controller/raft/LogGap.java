@@ -2,6 +2,7 @@ package io.raceproof.controller.raft;
 
 import io.raceproof.protocol.io.Directories;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -21,6 +22,8 @@ import org.slf4j.LoggerFactory;
 final class LogGap {
   private static final Logger LOG = LoggerFactory.getLogger(LogGap.class);
   private static final Pattern SEGMENT_NAME = Pattern.compile("log_(inprogress_)?(\\d+)(-\\d+)?");
+
+  private static final String DETACHED_PREFIX = "detached-";
 
   private LogGap() {}
 
@@ -50,11 +53,21 @@ final class LogGap {
       if (SEGMENT_NAME.matcher(file.getFileName().toString()).matches()) {
         Files.move(
             file,
-            file.resolveSibling("detached-" + file.getFileName()),
+            file.resolveSibling(DETACHED_PREFIX + file.getFileName()),
             StandardCopyOption.REPLACE_EXISTING);
       }
     }
     Directories.forceTree(settings.directory());
+  }
+
+  /** Deletes the segments in {@code logDirectory} that {@link #detachUnusableLog} has renamed. */
+  static void deleteDetachedSegments(Path logDirectory) throws IOException {
+    try (DirectoryStream<Path> files =
+        Files.newDirectoryStream(logDirectory, DETACHED_PREFIX + "*")) {
+      for (Path file : files) {
+        Files.delete(file);
+      }
+    }
   }
 
   /** The second group of {@code namePattern} is a log index. */

@@ -94,6 +94,10 @@ final class RecoveryGate {
     overridden = true;
   }
 
+  synchronized long getTermFloor() {
+    return termFloor;
+  }
+
   synchronized boolean isRecovered() {
     return recovered;
   }

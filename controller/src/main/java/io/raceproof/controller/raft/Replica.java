@@ -67,7 +67,12 @@ final class Replica implements Closeable {
     LogGap.detachUnusableLog(settings);
     ElectionDeadline elections = new ElectionDeadline(settings.electionTimeout(), System::nanoTime);
     gate = new RecoveryGate(settings.nodeId(), elections::haveEarlierElectionsEnded);
-    rpc = new TransportRpc(settings.voters(), transport, gate, elections);
+    rpc =
+        new TransportRpc(
+            settings.voters(),
+            TermFloorReplies.interceptVoteRequests(transport, gate),
+            gate,
+            elections);
     stateMachine = new StateMachineAdapter(state);
     server =
         RaftServer.newBuilder()
@@ -108,6 +113,14 @@ final class Replica implements Closeable {
       throw new IOException(server.getId() + " is closing or overloaded");
     }
     try {
+      if (method == PeerMethod.APPEND_ENTRIES) {
+        Optional<byte[]> rejection =
+            TermFloorReplies.findLeaderRejection(
+                request, division.getInfo().getCurrentTerm(), gate.getTermFloor());
+        if (rejection.isPresent()) {
+          return rejection.get();
+        }
+      }
       return method == PeerMethod.GET_VOTER_STATUS
           ? Json.encodeValue(getStatus())
           : rpc.handleRequest(division, method, request);

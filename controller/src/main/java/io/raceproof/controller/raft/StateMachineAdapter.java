@@ -55,6 +55,7 @@ final class StateMachineAdapter extends BaseStateMachine {
   private volatile boolean erasureDue;
   private volatile boolean failed;
   private volatile @Nullable Path downloadDirectory;
+  private volatile @Nullable Path logDirectory;
 
   StateMachineAdapter(ReplicatedState state) {
     this.state = state;
@@ -77,8 +78,11 @@ final class StateMachineAdapter extends BaseStateMachine {
   public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage)
       throws IOException {
     super.initialize(server, groupId, raftStorage);
+    // A backup tool may have omitted the directory while it was empty.
+    Files.createDirectories(raftStorage.getStorageDir().getStateMachineDir().toPath());
     storage.init(raftStorage);
     downloadDirectory = raftStorage.getStorageDir().getTmpDir().toPath();
+    logDirectory = raftStorage.getStorageDir().getCurrentDir().toPath();
     reinitialize();
   }
 
@@ -138,6 +142,7 @@ final class StateMachineAdapter extends BaseStateMachine {
     storage.updateLatestSnapshot(new SingleFileSnapshotInfo(info, last));
     if (erasureDue) {
       storage.cleanupOldSnapshots(KEEP_LATEST_SNAPSHOT);
+      LogGap.deleteDetachedSegments(requireNonNull(logDirectory));
       erasureDue = false;
     }
     snapshotBytes = file.length();

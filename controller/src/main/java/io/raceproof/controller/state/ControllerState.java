@@ -164,6 +164,9 @@ public final class ControllerState implements ReplicatedState {
     } else if (command instanceof StateCommand.SaveCoverage save) {
       getMembership().saveWindowCounts(save.windows());
       getRoster().saveProgress(save.emitters(), save.at());
+      if (upgraded) {
+        getJobs().saveShedClassCount(save.shedClassCount());
+      }
     } else if (command instanceof StateCommand.AddOccurrences add) {
       add.occurrences().forEach(replays::addOccurrences);
     } else if (command instanceof StateCommand.MarkIncomplete mark) {

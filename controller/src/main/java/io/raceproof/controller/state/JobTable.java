@@ -23,6 +23,7 @@ public final class JobTable {
   private long lastJobId;
   private long completedCount;
   private long rejectedProofCount;
+  private long shedClassCount;
 
   /** Returns the jobs, oldest first. */
   public Collection<Job> listJobs() {
@@ -51,6 +52,15 @@ public final class JobTable {
 
   void countRejectedProof() {
     rejectedProofCount++;
+  }
+
+  /** Returns the saved total of the classes whose witnesses expired without a replay. */
+  public long getShedClassCount() {
+    return shedClassCount;
+  }
+
+  void saveShedClassCount(long total) {
+    shedClassCount = Math.max(shedClassCount, total);
   }
 
   public long getCompletedCount() {

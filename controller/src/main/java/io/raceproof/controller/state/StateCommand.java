@@ -77,7 +77,8 @@ public sealed interface StateCommand {
    * Saves the counts that must outlive their collector, emitter or leader, and purges long-retired
    * emitters.
    */
-  record SaveCoverage(List<WindowCounts> windows, List<EmitterProgress> emitters, Instant at)
+  record SaveCoverage(
+      List<WindowCounts> windows, List<EmitterProgress> emitters, long shedClassCount, Instant at)
       implements StateCommand {}
 
   record AddOccurrences(List<Occurrences> occurrences) implements StateCommand {}

@@ -11,6 +11,8 @@ import io.raceproof.controller.raft.VoterStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -178,6 +180,27 @@ class ReplicatedBlobStoreTest {
     leader.runScans(1);
     assertThat(leader.store.isRecovered()).isTrue();
     assertThat(leader.store.getLostBlobs()).containsExactly(ID);
+  }
+
+  @Test
+  void restoredFileIsFoundWithoutARestart() throws IOException {
+    Replica leader = new Replica("a");
+    Replica follower = new Replica("b");
+    new Replica("c");
+    leader.references.add(ID);
+    follower.references.add(ID);
+    Path file = directory.resolve("b").resolve(ID.sha256() + "-" + ID.byteCount());
+    Files.write(file, new byte[] {CONTENT[0]});
+    follower.runScans(1);
+    leader.runScans(1);
+    assertThat(leader.store.getLostBlobs()).containsExactly(ID);
+
+    Files.write(file, Arrays.copyOfRange(CONTENT, 1, CONTENT.length), StandardOpenOption.APPEND);
+    follower.runScans(1);
+    leader.runScans(1);
+
+    assertThat(leader.store.getLostBlobs()).isEmpty();
+    assertThat(leader.store.isVerified(ID)).isTrue();
   }
 
   @Test

@@ -107,6 +107,9 @@ class BacklogTest {
     assertThat(getQueue().shed()).isEqualTo(deferredCount - 1);
     assertThat(leader.getStatus().alerts())
         .anyMatch(alert -> alert.contains("expired without a replay"));
+
+    leader.startTerm();
+    assertThat(getQueue().shed()).isEqualTo(deferredCount - 1);
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.raceproof.controller.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.raceproof.controller.raft.NoLeaderException;
 import io.raceproof.controller.state.EpochMicros;
 import io.raceproof.controller.state.StateCommand;
 import io.raceproof.protocol.batch.EmitterLedger;
@@ -15,6 +16,7 @@ import io.raceproof.protocol.cluster.CollectorStatus;
 import io.raceproof.protocol.cluster.EmitterProgress;
 import io.raceproof.protocol.cluster.EmitterRegistration;
 import io.raceproof.protocol.cluster.EmitterRoster;
+import io.raceproof.protocol.cluster.FindingStore;
 import io.raceproof.protocol.cluster.HeartbeatReply;
 import io.raceproof.protocol.cluster.Member;
 import io.raceproof.protocol.cluster.NodeRegistry;
@@ -27,6 +29,7 @@ import io.raceproof.protocol.status.EmitterStatus;
 import io.raceproof.protocol.status.EventCounts;
 import io.raceproof.protocol.status.NodeStatus;
 import io.raceproof.protocol.witness.MissingEvidence;
+import io.raceproof.protocol.witness.Witness;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.HashMap;
@@ -247,32 +250,37 @@ class MembershipTest {
     registerEmitter(1, "pod-a", 60);
     EmitterProgress progress = createProgress(1, 5, 100);
     leader.now = leader.now.plusSeconds(45);
-    leader
-        .getService(CollectorRegistry.class)
-        .sendHeartbeat(
-            new CollectorHeartbeat(
-                FIRST,
-                0,
-                -1,
-                List.of(),
-                List.of(),
-                List.of(),
-                List.of(),
-                new CollectorHealth(Map.of(), 0),
-                new CollectorStatus(
-                    new CollectorStatus.Ingestion(1, 0, 0, 0, 0, 0, false, ""),
-                    new CollectorStatus.Windows(0, 0, 0, List.of()),
-                    List.of(progress),
-                    Map.of(),
-                    List.of(),
-                    List.of(),
-                    false,
-                    progress.sealedThroughMicros(),
-                    List.of())));
+    sendClusterTime(progress.sealedThroughMicros(), progress);
 
     assertThat(leader.getStatus().emitters())
         .extracting(EmitterStatus::state)
         .containsOnly(EmitterStatus.State.LIVE);
+  }
+
+  @Test
+  void deletionIsDatedInTheCollectorsTime() throws IOException {
+    Witness witness = Samples.createAnomaly(1);
+    leader.replayWitness(witness, Samples.createConfirmed("a"));
+    String id = leader.getOnlyFinding().id();
+    leader.now = EpochMicros.toInstant(witness.endMicros()).plusSeconds(600);
+    leader.startTerm();
+    FindingStore store = leader.getService(FindingStore.class);
+    assertThatThrownBy(() -> store.deleteFinding(id)).isInstanceOf(NoLeaderException.class);
+
+    sendClusterTime(witness.endMicros() - 1_000_000);
+    store.deleteFinding(id);
+
+    assertThat(leader.offerWitness(witness).accepted()).isTrue();
+  }
+
+  @Test
+  void onlyALastingDifferenceFromTheCollectorsTimeIsAWrongClock() throws IOException {
+    for (int errorSeconds : List.of(60, 60, 0, 9, 9, 9, 9, -60, -60, -60)) {
+      sendClusterTime(EpochMicros.of(leader.now.minusSeconds(errorSeconds)));
+      assertThat(leader.hasWrongClock()).isFalse();
+      leader.advanceSeconds(1);
+    }
+    assertThat(leader.hasWrongClock()).isTrue();
   }
 
   @Test
@@ -329,6 +337,31 @@ class MembershipTest {
 
     assertThat(leader.getOnlyFinding().reason())
         .contains("late batch: emitter 0000000000000007, sequence 3-3");
+  }
+
+  private void sendClusterTime(long clockMicros, EmitterProgress... emitters) throws IOException {
+    leader
+        .getService(CollectorRegistry.class)
+        .sendHeartbeat(
+            new CollectorHeartbeat(
+                FIRST,
+                0,
+                -1,
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                new CollectorHealth(Map.of(), 0),
+                new CollectorStatus(
+                    new CollectorStatus.Ingestion(1, 0, 0, 0, 0, 0, false, ""),
+                    new CollectorStatus.Windows(0, 0, 0, List.of()),
+                    List.of(emitters),
+                    Map.of(),
+                    List.of(),
+                    List.of(),
+                    false,
+                    clockMicros,
+                    List.of())));
   }
 
   private ClusterMap reportLaterEpoch() throws IOException {

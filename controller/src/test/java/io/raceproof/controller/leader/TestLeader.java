@@ -76,6 +76,10 @@ final class TestLeader implements Consensus {
     return services.getService(type);
   }
 
+  boolean hasWrongClock() throws IOException {
+    return services.hasWrongClock();
+  }
+
   void advanceSeconds(int seconds) throws IOException {
     for (int second = 0; second < seconds; second++) {
       now = now.plusSeconds(1);

@@ -30,6 +30,10 @@ import java.util.stream.Stream;
 /** Real Ratis servers on real disks, connected by an in-process transport. */
 final class RaftCluster implements AutoCloseable {
   static final Duration TIMEOUT = Duration.ofSeconds(90);
+
+  /** The command that deletes data. */
+  static final int ERASURE_NUMBER = 127;
+
   private static final Duration ELECTION_TIMEOUT = Duration.ofMillis(300);
 
   private final Path directory;
@@ -170,6 +174,11 @@ final class RaftCluster implements AutoCloseable {
     @Override
     public void applyCommand(byte[] command) {
       numbers.addIfAbsent((int) command[0]);
+    }
+
+    @Override
+    public boolean takeErasureRequest() {
+      return numbers.get(numbers.size() - 1) == ERASURE_NUMBER;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.raceproof.protocol.finding;
 
+import static io.raceproof.testsupport.JsonAssertions.assertContains;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -53,16 +54,20 @@ class BundleFileTest {
 
   @Test
   void noStoredFieldIsRenamedOrDropped() {
-    JsonNode stored =
-        CompressedJson.decodeValue(
-            Arrays.copyOfRange(storedBundle, 12, storedBundle.length), JsonNode.class);
+    JsonNode stored = decodeContent(storedBundle);
     // Statistics that only the oracle of release 0.1.0 read. They are neither shown nor replayed.
     assertThat(stored.withObject("/candidate").remove("pattern_usages")).isNotEmpty();
 
-    assertContains(
-        Json.decodeValue(Json.encodeValue(BundleFile.decodeBundle(storedBundle)), JsonNode.class),
-        stored,
-        "");
+    assertOpensWhole(storedBundle, stored);
+  }
+
+  /** Release 79ac6e69 exported this bundle. */
+  @Test
+  void version2BundleOpensWhole() throws IOException {
+    try (InputStream input = BundleFileTest.class.getResourceAsStream("/version-2.bundle")) {
+      byte[] bundle = input.readAllBytes();
+      assertOpensWhole(bundle, decodeContent(bundle));
+    }
   }
 
   @Test
@@ -87,15 +92,15 @@ class BundleFileTest {
     assertRejected(Arrays.copyOf(storedBundle, BundleFile.MAX_FILE_BYTES + 1), "size exceeds");
   }
 
-  private static void assertContains(JsonNode actual, JsonNode expected, String path) {
-    if (expected.isValueNode()) {
-      assertThat((Object) actual).as(path).isEqualTo(expected);
-    }
-    expected.forEachEntry(
-        (name, value) -> assertContains(actual.path(name), value, path + "/" + name));
-    for (int index = 0; expected.isArray() && index < expected.size(); index++) {
-      assertContains(actual.path(index), expected.get(index), path + "/" + index);
-    }
+  private static void assertOpensWhole(byte[] bundle, JsonNode content) {
+    assertContains(
+        Json.decodeValue(Json.encodeValue(BundleFile.decodeBundle(bundle)), Object.class),
+        Json.MAPPER.convertValue(content, Object.class));
+  }
+
+  private static JsonNode decodeContent(byte[] bundle) {
+    return CompressedJson.decodeValue(
+        Arrays.copyOfRange(bundle, 12, bundle.length), JsonNode.class);
   }
 
   private static byte[] flipBits(int index) {

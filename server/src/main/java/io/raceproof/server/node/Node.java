@@ -158,7 +158,10 @@ public final class Node implements AutoCloseable {
             () -> {
               Optional<ServerConfiguration.Webhook> webhook = configuration.findWebhook();
               if (webhook.isPresent() && controller.isLeader()) {
-                silences.announceIfDue(webhook.get(), controller.getService(StatusSource.class));
+                silences.announceIfDue(
+                    webhook.get(),
+                    controller.getService(StatusSource.class),
+                    controller.getClusterTime());
                 sender.announceFindings(
                     webhook.get(),
                     new RedactingFindingStore(

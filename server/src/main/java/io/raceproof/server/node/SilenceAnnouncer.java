@@ -1,6 +1,7 @@
 package io.raceproof.server.node;
 
 import io.raceproof.protocol.cluster.StatusSource;
+import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.status.ClusterStatus;
 import io.raceproof.protocol.status.EmitterStatus;
 import io.raceproof.protocol.status.SilentEmitters;
@@ -38,8 +39,9 @@ final class SilenceAnnouncer {
     this.clock = clock;
   }
 
-  /** After a failure, the next check posts again. */
-  void announceIfDue(ServerConfiguration.Webhook webhook, StatusSource source) throws IOException {
+  /** After a failure, the next check posts again. Seals are compared with {@code clusterTime}. */
+  void announceIfDue(ServerConfiguration.Webhook webhook, StatusSource source, Instant clusterTime)
+      throws IOException {
     Instant now = clock.instant();
     if (now.isBefore(nextCheckAt) || !sender.mayPost()) {
       return;
@@ -52,7 +54,8 @@ final class SilenceAnnouncer {
                 .filter(emitter -> emitter.state() == EmitterStatus.State.SILENT)
                 .toList()));
     List<EmitterStatus> silent =
-        SilentEmitters.listEmitters(status.emitters(), status.nodes(), now.minus(MIN_SILENCE));
+        SilentEmitters.listEmitters(
+            status.emitters(), status.nodes(), clusterTime.minus(MIN_SILENCE));
     List<EmitterStatus> due =
         silent.stream()
             .filter(
@@ -64,12 +67,18 @@ final class SilenceAnnouncer {
       String url = sender.getBaseUrl(webhook) + "/coverage";
       String text =
           WebhookSender.escapeText(String.join("\n", SilentEmitters.describeEmitters(due)));
-      sender.postPayload(
-          webhook,
-          due.get(0).id() + "@" + due.get(0).getLastSeenAt(),
-          new Payload(text + "\n" + url, url, due));
+      sender.postPayload(webhook, formatDeliveryId(due), new Payload(text + "\n" + url, url, due));
       announcedIds.addAll(collectIds(due));
     }
+  }
+
+  /** A post that names other emitters is no repeat, so the id covers all of them. */
+  private static String formatDeliveryId(List<EmitterStatus> emitters) {
+    List<String> ids =
+        emitters.stream().map(emitter -> emitter.id() + "@" + emitter.getLastSeenAt()).toList();
+    return ids.size() == 1
+        ? ids.get(0)
+        : ids.get(0) + "-" + Long.toHexString(Hashing.hashText(String.join(",", ids)));
   }
 
   private static Set<String> collectIds(List<EmitterStatus> emitters) {

@@ -12,6 +12,7 @@ import io.raceproof.server.config.ServerConfiguration;
 import io.raceproof.server.testing.StubServer;
 import java.io.IOException;
 import java.net.URI;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -20,23 +21,13 @@ import org.junit.jupiter.api.Test;
 
 class SilenceAnnouncerTest {
   private static final Instant LAST_SEAL = Instant.parse("2027-01-08T00:00:00Z");
-  private static final EmitterStatus EMITTER =
-      new EmitterStatus(
-          "00000000000000a1",
-          "cart",
-          "cart-1",
-          "build",
-          EmitterStatus.State.SILENT,
-          Instant.EPOCH,
-          LAST_SEAL,
-          null,
-          false,
-          false,
-          EventCounts.ZERO);
 
+  private List<EmitterStatus> emitters = List.of(createSilentEmitter("00000000000000a1"));
+  private Duration clockError = Duration.ZERO;
   private Instant now = LAST_SEAL;
   private final SilenceAnnouncer announcer =
-      new SilenceAnnouncer(new WebhookSender("http://node", () -> now), () -> now);
+      new SilenceAnnouncer(
+          new WebhookSender("http://node", this::getSystemTime), this::getSystemTime);
 
   @Test
   void announcesALastingSilenceUntilItIsAccepted() throws IOException {
@@ -61,14 +52,53 @@ class SilenceAnnouncerTest {
                     .contains("keys of cart", "`raceproof emitters retire 00000000000000a1`"));
   }
 
+  @Test
+  void repeatWithMoreEmittersHasAnotherDeliveryIdEvenIfTheClockIsSlow() throws IOException {
+    clockError = Duration.ofHours(-1);
+    List<String> deliveryIds = new CopyOnWriteArrayList<>();
+    try (StubServer receiver =
+        new StubServer(
+            exchange -> {
+              deliveryIds.add(exchange.getRequestHeaders().getFirst("Raceproof-Delivery"));
+              exchange.sendResponseHeaders(deliveryIds.size() <= 2 ? 500 : 200, -1);
+            })) {
+      URI url = URI.create(receiver.url);
+      assertThatThrownBy(() -> runChecks(url, 5)).hasMessageContaining("500");
+      emitters = List.of(emitters.get(0), createSilentEmitter("00000000000000a2"));
+      assertThatThrownBy(() -> runChecks(url, 1)).hasMessageContaining("500");
+      runChecks(url, 1);
+    }
+    assertThat(deliveryIds).hasSize(3);
+    assertThat(deliveryIds.get(1)).isEqualTo(deliveryIds.get(0)).isNotEqualTo(deliveryIds.get(2));
+  }
+
+  private Instant getSystemTime() {
+    return now.plus(clockError);
+  }
+
+  private static EmitterStatus createSilentEmitter(String id) {
+    return new EmitterStatus(
+        id,
+        "cart",
+        "cart-1",
+        "build",
+        EmitterStatus.State.SILENT,
+        Instant.EPOCH,
+        LAST_SEAL,
+        null,
+        false,
+        false,
+        EventCounts.ZERO);
+  }
+
   private void runChecks(URI url, int checkCount) throws IOException {
     ClusterStatus status =
         Json.MAPPER.convertValue(
-            Map.of("emitters", List.of(EMITTER), "nodes", List.of()), ClusterStatus.class);
+            Map.of("emitters", emitters, "nodes", List.of()), ClusterStatus.class);
     for (int count = 0; count < checkCount; count++) {
       now = now.plusSeconds(10);
       announcer.announceIfDue(
-          new ServerConfiguration.Webhook(url, "", "", Severity.LOW), () -> status);
+          new ServerConfiguration.Webhook(url, "", "", Severity.LOW), () -> status, now);
     }
   }
 }
