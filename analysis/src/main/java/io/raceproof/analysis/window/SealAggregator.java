@@ -118,6 +118,10 @@ public final class SealAggregator {
     timelines.values().forEach(timeline -> timeline.removeBefore(micros));
   }
 
+  public long getEvictedBeforeMicros() {
+    return evictedBeforeMicros;
+  }
+
   public List<EmitterProgress> listProgress() {
     return timelines.values().stream()
         .map(EmitterTimeline::findProgress)

@@ -390,7 +390,8 @@ public final class CollectorNode {
         shards.listHotKeys(),
         drained,
         scheduler.isSynchronized() ? scheduler.getWallMicros() : 0,
-        ingestor.takeStoreUsages());
+        ingestor.takeStoreUsages(),
+        owner.getSeals().getEvictedBeforeMicros());
   }
 
   /** Whether this collector drains, and the others have everything that it stores. */

@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -186,6 +187,14 @@ final class ControllerLink {
     if (assignmentEpoch == peers.getEpoch()) {
       if (assignment != null) {
         owner.getSeals().setRoster(assignment.roster(), assignment.servicePatterns());
+        // An old log may reach back to emitters that the roster has forgotten. The second bound
+        // matters only after the cluster time has gone back.
+        owner
+            .getSeals()
+            .evictBefore(
+                Math.min(
+                    assignment.purgedThroughMicros(),
+                    sentMicros - TimeUnit.MICROSECONDS.convert(RosterEntry.RETENTION)));
       }
       owner.getSeals().confirmRoster(sentMicros);
     }

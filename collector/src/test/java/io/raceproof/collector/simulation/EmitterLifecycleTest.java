@@ -104,6 +104,60 @@ class EmitterLifecycleTest {
     assertThat(getStatus(emitter).retirementCause()).isEqualTo(Retirement.Cause.PROBE_REFUSED);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void collectorThatReturnsFromALongPartitionRevivesNoEmitter(int collectorIndex) {
+    String host = cluster.collectors.get(collectorIndex).host;
+    List<SimulatedEmitter> stopped = List.copyOf(cluster.emitters);
+    Runnable endPartition = new FaultInjector(cluster).isolateHost(host, true, true);
+    queue.runFor(12 * SECOND);
+    for (SimulatedEmitter replaced : stopped) {
+      replaced.firewalled = true;
+      replaced.beginShutdown();
+    }
+    cluster.addEmitter("other");
+    queue.runFor(660 * SECOND);
+    endPartition.run();
+    queue.runFor(90 * SECOND);
+
+    assertThat(stopped)
+        .allMatch(each -> cluster.controller.findRosterEntry(each.origin.emitterId()).isEmpty());
+    assertThat(cluster.controller.getStatus().events().analyzed()).isEqualTo(countEmittedEvents());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void raceStaysIncompleteWhenOldLogsOutliveTheMissingEmitter(boolean restoresBackups) {
+    // Only the roster knows the emitter once the logs have deleted its batches.
+    emitter.setDisconnected(true);
+    queue.runFor(130 * SECOND);
+    assertThat(runRace(emitter)).containsOnly(emitter.origin.emitterId());
+    emitter.process.killProcess();
+    emitter.retireAsOperator();
+    queue.runFor(5 * SECOND);
+    List<SimulatedDisk> backups =
+        cluster.collectors.stream().map(each -> each.getDisk().createSnapshot()).toList();
+    if (!restoresBackups) {
+      cluster.collectors.forEach(SimulatedCollector::losePower);
+    }
+    queue.runFor(660 * SECOND);
+    assertThat(cluster.controller.findRosterEntry(emitter.origin.emitterId()).isEmpty())
+        .isEqualTo(restoresBackups);
+
+    cluster.history.candidates.clear();
+    cluster.collectors.forEach(SimulatedCollector::losePower);
+    for (int index = 0; index < backups.size(); index++) {
+      cluster.collectors.get(index).installDisk(backups.get(index));
+      cluster.collectors.get(index).startProcess();
+    }
+    queue.runFor(8 * SECOND);
+    cluster.collectors.forEach(SimulatedCollector::losePower);
+    cluster.collectors.forEach(SimulatedCollector::startProcess);
+    queue.runFor(60 * SECOND);
+
+    assertThat(cluster.history.candidates).noneMatch(each -> each.missingEvidence().isEmpty());
+  }
+
   @Test
   void batchThatLosesBothCopiesBeforeAnalysisStaysPending() {
     SimulatedCollector paused = cluster.collectors.get(0);

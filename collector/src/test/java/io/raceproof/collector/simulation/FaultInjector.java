@@ -201,7 +201,7 @@ final class FaultInjector {
     };
   }
 
-  private Runnable isolateHost(String host, boolean outgoing, boolean incoming) {
+  Runnable isolateHost(String host, boolean outgoing, boolean incoming) {
     List<String> hosts = new ArrayList<>(List.of(SimulatedCluster.CONTROLLER_HOST));
     cluster.collectors.forEach(collector -> hosts.add(collector.host));
     cluster.emitters.forEach(emitter -> hosts.add(emitter.host));

@@ -181,7 +181,8 @@ final class CollectorService implements CollectorRegistry {
             roster.getVersion(),
             owned,
             patterns,
-            new ProbeAssignment(state, heartbeat.member().id()).listProbes()));
+            new ProbeAssignment(state, heartbeat.member().id()).listProbes(),
+            roster.getPurgedThroughMicros()));
   }
 
   void expireCollectors() throws IOException {

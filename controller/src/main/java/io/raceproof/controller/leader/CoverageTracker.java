@@ -8,6 +8,7 @@ import io.raceproof.controller.state.StateCommand;
 import io.raceproof.protocol.cluster.CollectorStatus;
 import io.raceproof.protocol.cluster.EmitterProgress;
 import io.raceproof.protocol.cluster.Member;
+import io.raceproof.protocol.cluster.RosterEntry;
 import io.raceproof.protocol.cluster.WindowDefect;
 import io.raceproof.protocol.status.EventCounts;
 import io.raceproof.protocol.status.WindowStatus;
@@ -17,12 +18,14 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -226,8 +229,21 @@ final class CoverageTracker {
                   listWindowCounts(state),
                   listUnsavedProgress(roster),
                   shedClassCount,
-                  getClusterTime());
+                  getPurgeTime(state));
             }));
+  }
+
+  /** Returns a time that purges no emitter whose windows some collector may still judge. */
+  private Instant getPurgeTime(ControllerState state) {
+    List<CollectorStatus> reported = listStatuses(state);
+    if (reported.isEmpty()
+        || reported.size() < state.getMembership().getMap().collectors().size()) {
+      return Instant.EPOCH;
+    }
+    return reported.stream()
+        .flatMap(status -> Stream.ofNullable(status.evictedBeforeMicros()))
+        .map(micros -> EpochMicros.toInstant(micros).plus(RosterEntry.RETENTION))
+        .reduce(getClusterTime(), BinaryOperator.minBy(Comparator.naturalOrder()));
   }
 
   /** Saved counts keep the ledger from dropping while a new leader and new owners recover. */

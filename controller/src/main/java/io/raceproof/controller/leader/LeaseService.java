@@ -11,9 +11,11 @@ import io.raceproof.protocol.cluster.ReplayInputs;
 import io.raceproof.protocol.cluster.ReplayJob;
 import io.raceproof.protocol.cluster.ReplayQueue;
 import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.finding.Severity;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.json.CompressedJson;
 import io.raceproof.protocol.witness.Candidate;
+import io.raceproof.protocol.witness.ConflictSummary;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -193,11 +195,26 @@ final class LeaseService implements ReplayQueue {
               StoredProof.of(stored, candidate, confirmed.proof()),
               fingerprints,
               inputs,
+              readRerunConflict(jobId),
               access.getTime()));
     } else {
       access.commitCommand(
           new StateCommand.CompleteJob(jobId, verdict, fingerprints, inputs, access.getTime()));
     }
+  }
+
+  /** See {@link StateCommand.ConfirmJob#rerunConflict}. */
+  private @Nullable ConflictSummary readRerunConflict(long jobId) throws IOException {
+    Optional<StoredBundle> bundle =
+        access.callLocked(
+            state ->
+                state
+                    .getJobs()
+                    .findJob(jobId)
+                    .flatMap(job -> state.getReports().findReport(job.groupId()))
+                    .filter(report -> report.getSeverity() == Severity.LOW)
+                    .map(report -> new StoredBundle(report.toFinding(), report)));
+    return bundle.isEmpty() ? null : ConflictSummary.of(bundle.get().readCandidate(access));
   }
 
   /** Whether the worker abridged its proof for a report that has since been closed or deleted. */

@@ -19,6 +19,10 @@ record StoredBundle(Finding finding, Report.ProofSummary summary, boolean proofL
     this(finding, report.getProof(), report.isProofLost());
   }
 
+  Candidate readCandidate(StateAccess access) throws IOException {
+    return readValue(access, summary.candidate(), Candidate.class);
+  }
+
   Proof readProof(StateAccess access) throws IOException {
     return readValue(access, summary.proof(), Proof.class);
   }
@@ -32,7 +36,7 @@ record StoredBundle(Finding finding, Report.ProofSummary summary, boolean proofL
     }
     return new Bundle(
         finding,
-        readValue(access, summary.candidate(), Candidate.class),
+        readCandidate(access),
         readProof(access),
         access.callLocked(
             state ->

@@ -163,7 +163,7 @@ public final class ControllerState implements ReplicatedState {
       getRoster().applyUpdate(update);
     } else if (command instanceof StateCommand.SaveCoverage save) {
       getMembership().saveWindowCounts(save.windows());
-      getRoster().saveProgress(save.emitters(), save.at());
+      getRoster().saveProgress(save.emitters(), save.at(), upgraded);
       if (upgraded) {
         getJobs().saveShedClassCount(save.shedClassCount());
       }

@@ -20,4 +20,17 @@ public record Job(
     WitnessClass witnessClass,
     List<String> services,
     int processCount,
-    Instant enqueuedAt) {}
+    Instant enqueuedAt) {
+  Job withGroupId(String replacement) {
+    return new Job(
+        id,
+        replacement,
+        priority,
+        witness,
+        candidate,
+        witnessClass,
+        services,
+        processCount,
+        enqueuedAt);
+  }
+}

@@ -3,6 +3,7 @@ package io.raceproof.controller.state;
 import io.raceproof.protocol.finding.FindingState;
 import io.raceproof.protocol.finding.Severity;
 import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.witness.ConflictSummary;
 import io.raceproof.protocol.witness.Witness;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -171,7 +172,9 @@ final class ReplayTransitions {
     }
     jobs.completeJob(job);
     if (job.priority() == Priority.RERUN) {
-      reports.findReport(job.groupId()).orElseThrow().recordRerun(command);
+      Report report = reports.findReport(job.groupId()).orElseThrow();
+      report.recordRerun(command);
+      restoreKeptCandidate(report, job, command);
       return;
     }
     SignatureHistory history = signatures.findHistory(job.groupId()).orElseThrow();
@@ -191,6 +194,22 @@ final class ReplayTransitions {
         jobs.removeJob(queued);
       }
     }
+  }
+
+  /** A fix or an eviction removes the kept candidate whose retries can raise a low report. */
+  private void restoreKeptCandidate(Report report, Job rerun, StateCommand.ConfirmJob command) {
+    ConflictSummary conflict = command.rerunConflict();
+    SignatureHistory known = signatures.getHistory(rerun.witness().signature());
+    if (conflict == null
+        || report.getSeverity() != Severity.LOW
+        || !known.listKeptCandidates().isEmpty()
+        || !known.findReport(reports).orElse(report).equals(report)) {
+      return;
+    }
+    SignatureHistory history = signatures.touchSignature(rerun.witness(), conflict);
+    signatures.updateHistory(history, () -> history.keepRerunCandidate(rerun, command));
+    history.attachReport(report);
+    signatures.evictSignatures(jobs);
   }
 
   private Report addProof(Job job, StateCommand.ConfirmJob command) {

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -29,12 +30,11 @@ import java.util.stream.Collectors;
 
 /**
  * The emitters that windows wait for. {@link RosterEntry} defines their transitions. A retired
- * emitter stays listed for {@link #RETENTION}; after that only its event counts remain, in a total.
+ * emitter stays listed for {@link RosterEntry#RETENTION}; after that only its event counts remain,
+ * in a total.
  */
 @Stored
 public final class Roster {
-
-  private static final Duration RETENTION = Duration.ofMinutes(10);
 
   private static final int MAX_TOMBSTONE_COUNT = 10_000;
 
@@ -45,6 +45,10 @@ public final class Roster {
   /** The shares of {@code purgedEvents} of the emitters that may return, oldest first. */
   private final Map<Long, EmitterProgress> tombstones = new LinkedHashMap<>();
 
+  /** The retirements of purged emitters, oldest first. They refute outdated registrations. */
+  private final Map<Long, Retirement> purgedRetirements = new LinkedHashMap<>();
+
+  private long purgedThroughMicros;
   private EventCounts purgedEvents = EventCounts.ZERO;
   private long version;
 
@@ -101,6 +105,11 @@ public final class Roster {
     return Optional.ofNullable(savedProgress.get(emitterId));
   }
 
+  /** Returns the latest time at which a purged emitter may have run, or 0. */
+  public long getPurgedThroughMicros() {
+    return purgedThroughMicros;
+  }
+
   public EventCounts getPurgedEvents() {
     return purgedEvents;
   }
@@ -116,8 +125,7 @@ public final class Roster {
 
   /** Whether applying {@code update} would change the roster. */
   public boolean isChangedBy(StateCommand.UpdateRoster update) {
-    return update.registrations().stream()
-            .anyMatch(registration -> !entries.containsKey(registration.origin().emitterId()))
+    return update.registrations().stream().anyMatch(this::isNewEmitter)
         || listTransitions(update).stream()
             .anyMatch(transition -> findResult(transition).isPresent())
         || update.patterns().stream()
@@ -136,19 +144,22 @@ public final class Roster {
     version++;
   }
 
-  void saveProgress(List<EmitterProgress> updates, Instant now) {
+  void saveProgress(List<EmitterProgress> updates, Instant now, boolean upgraded) {
     for (EmitterProgress progress : updates) {
       if (entries.containsKey(progress.emitterId())) {
         savedProgress.put(progress.emitterId(), progress);
       }
     }
-    long cutoffMicros = EpochMicros.of(now.minus(RETENTION));
+    long cutoffMicros = EpochMicros.of(now.minus(RosterEntry.RETENTION));
     List<RosterEntry> expired =
         entries.values().stream()
             .filter(
                 entry -> entry.retirement() != null && entry.retirement().atMicros() < cutoffMicros)
             .toList();
     if (!expired.isEmpty()) {
+      if (upgraded) {
+        expired.forEach(entry -> rememberRetirement(Objects.requireNonNull(entry.retirement())));
+      }
       expired.forEach(this::purgeEntry);
       patternIds
           .keySet()
@@ -158,6 +169,24 @@ public final class Roster {
                   .collect(Collectors.toSet()));
       version++;
     }
+  }
+
+  private void rememberRetirement(Retirement retirement) {
+    purgedThroughMicros = Math.max(purgedThroughMicros, retirement.getEndMicros());
+    purgedRetirements.put(retirement.emitterId(), retirement);
+    if (purgedRetirements.size() > MAX_TOMBSTONE_COUNT) {
+      purgedRetirements.remove(purgedRetirements.keySet().iterator().next());
+    }
+  }
+
+  /** A purged emitter is new again only with a sign of life that revokes its retirement. */
+  private boolean isNewEmitter(EmitterRegistration registration) {
+    long emitterId = registration.origin().emitterId();
+    return !entries.containsKey(emitterId)
+        && new RosterEntry(registration, purgedRetirements.get(emitterId))
+                .applySignOfLife(registration.aliveMicros())
+                .getState()
+            == RosterEntry.State.LIVE;
   }
 
   private void purgeEntry(RosterEntry entry) {
@@ -178,9 +207,10 @@ public final class Roster {
   /** Of two emitters with one instance id, the later start is evidence of the other's death. */
   private void registerEmitter(EmitterRegistration added) {
     Origin origin = added.origin();
-    if (entries.containsKey(origin.emitterId())) {
+    if (!isNewEmitter(added)) {
       return;
     }
+    purgedRetirements.remove(origin.emitterId());
     EmitterProgress progress = tombstones.remove(origin.emitterId());
     if (progress != null) {
       savedProgress.put(origin.emitterId(), progress);

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -248,6 +249,22 @@ public final class SignatureHistory {
               KeptCandidate.Stage.FIRST_VERDICT),
           /* prefersUndecided= */ false);
     }
+  }
+
+  /** A rerun stores no proof, so one that finds a high severity makes a retry due. */
+  void keepRerunCandidate(Job rerun, StateCommand.ConfirmJob command) {
+    kept.addCandidate(
+        new KeptCandidate(
+            rerun.withGroupId(getId()),
+            FindingState.CONFIRMED,
+            "",
+            "",
+            command.buildFingerprints(),
+            Objects.requireNonNull(command.inputs()),
+            command.proof().diagnosis().severity() == Severity.LOW
+                ? KeptCandidate.Stage.FIRST_VERDICT
+                : KeptCandidate.Stage.RETRY_DUE),
+        /* prefersUndecided= */ false);
   }
 
   void recordVerdict(Job job, StateCommand.CompleteJob command, boolean upgraded) {

@@ -8,6 +8,7 @@ import io.raceproof.protocol.cluster.EmitterRegistration;
 import io.raceproof.protocol.cluster.Member;
 import io.raceproof.protocol.cluster.ReplayInputs;
 import io.raceproof.protocol.cluster.Retirement;
+import io.raceproof.protocol.cluster.RosterEntry;
 import io.raceproof.protocol.cluster.ServicePatterns;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.json.Json;
@@ -77,6 +78,7 @@ public sealed interface StateCommand {
    * Saves the counts that must outlive their collector, emitter or leader, and purges long-retired
    * emitters.
    */
+  /** Purges the emitters that were retired {@link RosterEntry#RETENTION} before {@code at}. */
   record SaveCoverage(
       List<WindowCounts> windows, List<EmitterProgress> emitters, long shedClassCount, Instant at)
       implements StateCommand {}
@@ -112,12 +114,17 @@ public sealed interface StateCommand {
       Instant at)
       implements StateCommand {}
 
-  /** Ends a job whose replay reproduced a harm. Only version 1 has no {@code inputs}. */
+  /**
+   * Ends a job whose replay reproduced a harm. Only version 1 has no {@code inputs}.
+   *
+   * @param rerunConflict that of the job's candidate if it reran a low report, and otherwise null
+   */
   record ConfirmJob(
       long jobId,
       StoredProof proof,
       Map<String, Long> buildFingerprints,
       @Nullable ReplayInputs inputs,
+      @Nullable ConflictSummary rerunConflict,
       Instant at)
       implements StateCommand {}
 

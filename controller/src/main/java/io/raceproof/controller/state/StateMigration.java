@@ -46,6 +46,7 @@ final class StateMigration {
           confirm.proof().withoutLinesHash(),
           confirm.buildFingerprints(),
           omitBuildFingerprints(confirm.inputs()),
+          /* rerunConflict= */ null,
           confirm.at());
     }
     if (command instanceof StateCommand.DeleteFinding delete) {

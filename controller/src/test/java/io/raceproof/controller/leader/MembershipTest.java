@@ -308,7 +308,10 @@ class MembershipTest {
     sendStatus(FIRST, List.of(), createProgress(1, 9, 200));
     sendStatus(SECOND, List.of(), createProgress(1, 5, 100));
     leader.getService(EmitterRoster.class).retireEmitter("pod-a");
-    leader.advanceSeconds(610);
+    for (int second = 0; second < 610; second++) {
+      leader.advanceSeconds(1);
+      sendStatus(FIRST, List.of());
+    }
     leader.startTerm();
 
     assertThat(leader.getStatus().emitters()).isEmpty();
@@ -361,7 +364,8 @@ class MembershipTest {
                     List.of(),
                     false,
                     clockMicros,
-                    List.of())));
+                    List.of(),
+                    null)));
   }
 
   private ClusterMap reportLaterEpoch() throws IOException {

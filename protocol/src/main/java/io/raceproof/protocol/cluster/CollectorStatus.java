@@ -3,6 +3,7 @@ package io.raceproof.protocol.cluster;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One collector's share of the cluster status. Counts are cumulative for its incarnation.
@@ -15,6 +16,8 @@ import java.util.Objects;
  * @param drained whether the collector owns no partition and other collectors hold its batches
  * @param clockMicros the cluster time, which seals use, when this status was made; 0 if unknown
  * @param storeUsages samples from the connected emitters since the previous status
+ * @param evictedBeforeMicros the collector no longer judges earlier windows; null from an earlier
+ *     release
  */
 public record CollectorStatus(
     Ingestion ingestion,
@@ -25,7 +28,8 @@ public record CollectorStatus(
     List<HotKey> hotKeys,
     boolean drained,
     long clockMicros,
-    List<StoreUsage> storeUsages) {
+    List<StoreUsage> storeUsages,
+    @Nullable Long evictedBeforeMicros) {
   /** Earlier releases send no {@code storeUsages}. */
   public CollectorStatus {
     storeUsages = Objects.requireNonNullElse(storeUsages, List.of());
@@ -48,7 +52,8 @@ public record CollectorStatus(
         hotKeys,
         drained,
         0,
-        List.of());
+        List.of(),
+        null);
   }
 
   /**

@@ -14,15 +14,17 @@ public record HeartbeatReply(@Nullable Assignment assignment) {
    * A map and the part of the roster that the collector owns under it.
    *
    * @param roster the emitters for which {@link ClusterMap#isOwner} holds, including those retired
-   *     in the last 10 minutes
+   *     and not yet purged
    * @param servicePatterns the known patterns of the services in {@code roster}
+   * @param purgedThroughMicros the roster may lack emitters that ran until this time
    */
   public record Assignment(
       ClusterMap map,
       long rosterVersion,
       List<RosterEntry> roster,
       List<ServicePatterns> servicePatterns,
-      List<AssignedProbe> probes) {
+      List<AssignedProbe> probes,
+      long purgedThroughMicros) {
     public Assignment {
       probes = Objects.requireNonNullElse(probes, List.of());
     }

@@ -1,5 +1,6 @@
 package io.raceproof.protocol.cluster;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -23,6 +24,9 @@ public record RosterEntry(
     EmitterRegistration registration,
     @Nullable Retirement retirement,
     List<String> answeredCollectorIds) {
+  /** The minimum time for which the roster lists a retired emitter. */
+  public static final Duration RETENTION = Duration.ofMinutes(10);
+
   /** Windows wait for a {@code LIVE} emitter, however long it is silent. */
   public enum State {
     LIVE,
