@@ -73,7 +73,7 @@ def elect_leader(cluster, name):
 
 @register_case
 def run_upgrade_loses_variant(cluster, control):
-    """Confirms two variants before the last controller is upgraded, then lets it lead. Control: it is upgraded before the races."""
+    """Sends two variants of a race before the last controller is upgraded, lets it lead, and repeats the second. Control: it is upgraded first."""
     cluster.start_standard(product=cluster.old_product)
     last = upgrade_all_but_one(cluster)
     if control:
@@ -81,22 +81,31 @@ def run_upgrade_loses_variant(cluster, control):
     send_race(cluster, "transfer", "account", (7, 30))
     require(cluster.await_reports(["account"]), "the credit race was not reported")
     report_id = next(iter(cluster.shown))
-    send_race(cluster, "transfer", "account", (-7, -30))
+
+    def send_debit_race():
+        key_id = next(cluster.key_ids)
+        send_race(cluster, "transfer", "account", (-7, -30), key_id)
+        return cluster.call_redis(f"GET account:{key_id}") in ("92", "69")
+    require(wait_until(send_debit_race, 30), "the debits did not overlap")
 
     def list_variants():
         return [variant["id"] for variant in (cluster.get_json(f"/api/v1/findings/{report_id}") or {}).get("variants", [])]
-    expected = require(wait_until(list_variants, 90), "the debit race did not become a variant")
-    require(cluster.run_command("export", expected[1], "--output", "before.bundle").returncode == 0, "the variant has no bundle")
+    # State format 2 replays no further occurrence of a reported race, so only the control must have a variant here.
+    expected = wait_until(list_variants, 90 if control else 45) or []
     # After the logs' retention of 105 s, restarted collectors no longer offer the witnesses again.
     time.sleep(130)
     if not control:
         restart_node(cluster, last)
-    cluster.log(f"after the upgrade, the variants are {list_variants()}")
     elect_leader(cluster, last)
     time.sleep(int(os.environ.get("SETTLE_SECONDS", 15)))
-    result = cluster.run_command("export", expected[1], "--output", "after.bundle")
-    if list_variants() != expected or result.returncode:
-        cluster.add_violation(f"with {last} as the leader, the variants are {list_variants()} instead of {expected}; export exits with {result.returncode}")
+    if not set(expected) <= set(list_variants()):
+        return cluster.add_violation(f"with {last} as the leader, the variants are {list_variants()} instead of {expected}")
+    require(wait_until(send_debit_race, 30), "the debits did not overlap")
+    if not wait_until(list_variants, 120):
+        cluster.add_violation("after the upgrade, the debit race does not become a variant")
+    for variant_id in list_variants():
+        if cluster.run_command("export", variant_id, "--output", f"{variant_id}.bundle").returncode:
+            cluster.add_violation(f"the variant {variant_id} has no bundle")
 
 
 @register_case

@@ -185,6 +185,7 @@ final class LeaseService implements ReplayQueue {
               return relevant;
             });
     if (verdict instanceof Verdict.Confirmed confirmed) {
+      LinesMigration.migrateReports(access, confirmed.proof());
       Candidate minimized = confirmed.minimizedCandidate();
       BlobId candidate =
           minimized == null ? null : access.storeBlob(CompressedJson.encodeValue(minimized));

@@ -194,6 +194,8 @@ public final class ControllerState implements ReplicatedState {
           .ifPresent(report -> report.setAnnounced(!mark.cleared()));
     } else if (command instanceof StateCommand.UpdateLostBlobs update) {
       new LostBlobTransition(this, update).applyUpdate();
+    } else if (command instanceof StateCommand.SetLinesHash set) {
+      getReports().findReport(set.reportId()).ifPresent(report -> report.setLinesHash(set));
     } else if (command instanceof StateCommand.UpgradeFormat) {
       upgraded = true;
     } else {

@@ -248,6 +248,16 @@ public final class Report {
     sharedCauses = intersectCauses(causes);
   }
 
+  public boolean hasKnownLines() {
+    return linesHash != null;
+  }
+
+  void setLinesHash(StateCommand.SetLinesHash command) {
+    if (linesHash == null && proof.proof().equals(command.proof())) {
+      linesHash = command.linesHash();
+    }
+  }
+
   boolean hasSameLines(StateCommand.ConfirmJob command) {
     return linesHash != null && linesHash.equals(command.proof().linesHash());
   }

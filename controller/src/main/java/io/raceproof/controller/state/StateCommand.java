@@ -46,6 +46,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = StateCommand.MarkLateEvidence.class, name = "mark_late_evidence"),
   @JsonSubTypes.Type(value = StateCommand.DeleteFinding.class, name = "delete_finding"),
   @JsonSubTypes.Type(value = StateCommand.UpdateLostBlobs.class, name = "update_lost_blobs"),
+  @JsonSubTypes.Type(value = StateCommand.SetLinesHash.class, name = "set_lines_hash"),
   @JsonSubTypes.Type(value = StateCommand.UpgradeFormat.class, name = "upgrade_format"),
   @JsonSubTypes.Type(value = StateCommand.MarkAnnounced.class, name = "mark_announced")
 })
@@ -145,6 +146,9 @@ public sealed interface StateCommand {
   /** No controller holds {@code lostIds}, and the proofs of {@code restoredReportIds} are back. */
   record UpdateLostBlobs(List<BlobId> lostIds, List<String> restoredReportIds, Instant at)
       implements StateCommand {}
+
+  /** Records the lines of a report that version 2 stored, if {@code proof} is still its proof. */
+  record SetLinesHash(String reportId, BlobId proof, long linesHash) implements StateCommand {}
 
   /** Enables version 3. A replica of an earlier release stops at its version byte. */
   record UpgradeFormat() implements StateCommand {}

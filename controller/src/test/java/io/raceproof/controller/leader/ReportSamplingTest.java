@@ -5,6 +5,7 @@ import static io.raceproof.controller.leader.Samples.createConfirmed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import io.raceproof.controller.state.StateCommand;
 import io.raceproof.protocol.cluster.FindingStore;
 import io.raceproof.protocol.cluster.ReplayJob;
 import io.raceproof.protocol.config.Configuration;
@@ -29,6 +30,7 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -123,6 +125,20 @@ class ReportSamplingTest {
     assertThat(listVariants())
         .extracting(Finding::state)
         .containsExactlyInAnyOrder(FindingState.FIXED, FindingState.CONFIRMED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, 0", "20, 2"})
+  void reportOfVersion2AbsorbsOnlyAProofOfItsOwnLines(int line, int variantCount)
+      throws IOException {
+    leader.state.resetState();
+    leader.reportWorker(TestLeader.WORKER, 1);
+    leader.replayWitness(createAnomaly(1), createProof(Severity.HIGH, "card:1", 10));
+    leader.submitCommand(new StateCommand.UpgradeFormat().encode());
+
+    leader.replayWitness(createAnomaly(2), createProof(Severity.HIGH, "card:2", line));
+
+    assertThat(listVariants()).hasSize(variantCount);
   }
 
   @Test
