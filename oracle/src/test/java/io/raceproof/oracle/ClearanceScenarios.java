@@ -10,6 +10,27 @@ final class ClearanceScenarios {
 
   private ClearanceScenarios() {}
 
+  /** A sale makes a held seat permanent, and an extension gives a held seat a time to live. */
+  static ModelScenario createExtension(String name, boolean checksHold) {
+    return ModelScenario.createTwin(name)
+        .withValue("seat:s1", "held")
+        .withRequest(
+            "/extend?seat=s1",
+            client -> {
+              if (!"held".equals(client.get("seat:s1")) && checksHold) {
+                return "refused";
+              }
+              client.expire("seat:s1");
+              return "extended";
+            })
+        .withRequest(
+            "/buy?seat=s1",
+            client -> {
+              client.set("seat:s1", "sold");
+              return "bought";
+            });
+  }
+
   static Stream<ModelScenario> streamRaces() {
     return Stream.of(
         createBooking("the loser of a seat stays debited", false),
@@ -80,6 +101,7 @@ final class ClearanceScenarios {
                   return "credited";
                 }),
         createRenewal(),
+        createExtension("a sold seat expires", /* checksHold= */ true),
         ModelScenario.createTwin("a voucher yields two tickets and keeps one")
             .withValue("voucher:v1#redeemed", "no")
             .withRequests(

@@ -53,6 +53,14 @@ class ClearanceTest {
         .noneMatch(Judgment.Harmful.class::isInstance);
   }
 
+  @Test
+  void clearsAnExpiryThatASerialOrderLeavesToo() {
+    assertThat(
+            ClearanceScenarios.createExtension("a sliding expiry", /* checksHold= */ false)
+                .judgeAllInterleavings(true))
+        .allMatch(ClearanceTest::isCleared);
+  }
+
   private static boolean isCleared(Judgment judgment) {
     return judgment instanceof Judgment.Harmless || judgment instanceof Judgment.Benign;
   }

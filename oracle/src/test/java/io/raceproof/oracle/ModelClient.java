@@ -148,6 +148,17 @@ final class ModelClient {
     execute(name, "SET " + value, () -> write(name, value, AccessType.WRITE, "OK"));
   }
 
+  /** The agent records an expiry after a check of the content as a read. */
+  void expire(String key) {
+    execute(
+        key + "#" + Resource.TTL_FIELD,
+        "EXPIRE",
+        () -> {
+          store.addExpiry(key);
+          return new Result(AccessType.READ, "1");
+        });
+  }
+
   void delete(String name) {
     execute(name, "DEL", () -> write(name, null, AccessType.DELETE, "OK"));
   }

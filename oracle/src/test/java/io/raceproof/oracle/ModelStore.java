@@ -6,8 +6,10 @@ import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.run.StoreState;
 import io.raceproof.protocol.run.StoredValue;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** An in-memory store whose commands report the accesses that the agent would record. */
@@ -15,6 +17,7 @@ final class ModelStore {
   private final Map<String, String> strings = new TreeMap<>();
   private final Map<String, Map<String, String>> hashes = new TreeMap<>();
   private final Map<String, List<String>> lists = new TreeMap<>();
+  private final Set<String> expiringKeys = new HashSet<>();
 
   /** A name is a key, or {@code key#field} for a hash field. */
   static Resource toResource(String name) {
@@ -38,6 +41,7 @@ final class ModelStore {
   /** Stores {@code value}, or deletes the key or field if it is null. */
   void putValue(String name, String value) {
     Resource resource = toResource(name);
+    expiringKeys.remove(name);
     if (value == null) {
       List.of(strings, hashes, lists).forEach(map -> map.remove(name));
       hashes.getOrDefault(resource.key(), new TreeMap<>()).remove(resource.field());
@@ -46,6 +50,11 @@ final class ModelStore {
     } else {
       hashes.computeIfAbsent(resource.key(), key -> new TreeMap<>()).put(resource.field(), value);
     }
+  }
+
+  /** Gives the string {@code key} a time to live, until its next write. */
+  void addExpiry(String key) {
+    expiringKeys.add(key);
   }
 
   void appendValue(String key, String value) {
@@ -75,7 +84,7 @@ final class ModelStore {
                 new StoreState.Entry(
                     toResource(key),
                     StoredValue.ofScalar(Bytes.ofUtf8(value)),
-                    key.startsWith("expiring:")
+                    key.startsWith("expiring:") || expiringKeys.contains(key)
                         ? 3_600_000
                         : key.startsWith("brief:") ? 60_000 : 0)));
     hashes.forEach(

@@ -46,20 +46,20 @@ public final class Observation {
    * What all observations of a trial share.
    *
    * @param unmaskedCells cells that depend on another actor, and so are never noise
-   * @param accumulatedTtlKeys keys whose time to live is a quantity that actors add to
+   * @param comparedTtlKeys keys whose time to live actors add to or remove
    * @param acceptsTimeouts as in {@link OutsideCall#listAll}
    */
   record Settings(
       Declarations declarations,
       Laboratory laboratory,
       Set<Cell> unmaskedCells,
-      Set<Resource> accumulatedTtlKeys,
+      Set<Resource> comparedTtlKeys,
       boolean acceptsTimeouts,
       StoreState seed,
       @Nullable MaskedValues maskedValues) {
     Settings withMasks(Set<Cell> unmasked, MaskedValues values) {
       return new Settings(
-          declarations, laboratory, unmasked, accumulatedTtlKeys, acceptsTimeouts, seed, values);
+          declarations, laboratory, unmasked, comparedTtlKeys, acceptsTimeouts, seed, values);
     }
 
     private List<OutsideCall> listCalls(Run run) {
@@ -362,7 +362,7 @@ public final class Observation {
     List<Item> items = new ArrayList<>();
     for (StoreState.Entry entry : run.finalState().entries()) {
       List<Leaf> leaves = new ArrayList<>(Leaf.listAll(entry.value()));
-      if (settings.accumulatedTtlKeys.contains(entry.key())) {
+      if (settings.comparedTtlKeys.contains(entry.key())) {
         leaves.add(new Leaf("", Leaf.TTL_PATH, Long.toString(entry.ttlMillis()), false));
       }
       items.add(new Item(Cell.Kind.STATE, entry.key(), leaves));

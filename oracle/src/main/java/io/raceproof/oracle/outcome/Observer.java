@@ -58,7 +58,7 @@ public final class Observer {
             declarations,
             laboratory,
             Set.of(),
-            findAccumulatedTtlKeys(trial, laboratory),
+            findComparedTtlKeys(trial, laboratory),
             acceptsTimeouts,
             trial.seed(),
             null);
@@ -344,11 +344,12 @@ public final class Observer {
 
   /**
    * A time to live is part of an outcome only if every serial order leaves more than any actor
-   * alone.
+   * alone, or if every serial order removes one that an actor alone leaves.
    */
-  private static Set<Resource> findAccumulatedTtlKeys(Trial trial, Laboratory laboratory) {
+  private static Set<Resource> findComparedTtlKeys(Trial trial, Laboratory laboratory) {
     Map<Resource, Long> longestAlone = new HashMap<>();
     Map<Resource, Long> shortestTogether = new HashMap<>();
+    Map<Resource, Integer> persistentOrderCounts = new HashMap<>();
     for (List<Integer> order : trial.serialOrders()) {
       for (StoreState.Entry entry :
           laboratory
@@ -358,14 +359,19 @@ public final class Observer {
               .entries()) {
         if (order.size() > 1) {
           shortestTogether.merge(entry.key(), entry.ttlMillis(), Math::min);
+          persistentOrderCounts.merge(entry.key(), entry.expiring() ? 0 : 1, Integer::sum);
         } else if (entry.expiring()) {
           longestAlone.merge(entry.key(), entry.ttlMillis(), Math::max);
         }
       }
     }
+    long orderCount = trial.serialOrders().stream().filter(order -> order.size() > 1).count();
     longestAlone
         .entrySet()
-        .removeIf(alone -> shortestTogether.getOrDefault(alone.getKey(), 0L) <= alone.getValue());
+        .removeIf(
+            alone ->
+                shortestTogether.getOrDefault(alone.getKey(), 0L) <= alone.getValue()
+                    && persistentOrderCounts.getOrDefault(alone.getKey(), -1) != orderCount);
     return longestAlone.keySet();
   }
 }
