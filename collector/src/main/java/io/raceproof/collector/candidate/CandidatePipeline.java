@@ -194,7 +194,9 @@ public final class CandidatePipeline {
     offering = false;
     for (int index = 0; index < offers.size(); index++) {
       WitnessOffer offer = offers.get(index);
-      getQueue(offer.witness()).applyDecision(offer, decisions.get(index), getNowMicros());
+      getQueue(offer.witness())
+          .applyDecision(
+              offer, decisions.get(index), hasLateAccess.test(offer.witness()), getNowMicros());
       if (decisions.get(index).accepted()) {
         assembler.addAssembly(new CandidateAssembly(offer, settings));
       }

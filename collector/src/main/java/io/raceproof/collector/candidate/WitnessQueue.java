@@ -163,10 +163,18 @@ final class WitnessQueue {
     }
   }
 
-  void applyDecision(WitnessOffer offer, OfferDecision decision, long monotonicMicros) {
+  /**
+   * A rebuilt shard finds its old witnesses again, so a new queue dates its first offer by the
+   * controller's, unless the offer has an access that {@code arrivedLate}.
+   */
+  void applyDecision(
+      WitnessOffer offer, OfferDecision decision, boolean arrivedLate, long monotonicMicros) {
+    long ageMicros =
+        isPinned() && !arrivedLate ? TimeUnit.MILLISECONDS.toMicros(decision.classAgeMillis()) : 0;
     // A witness that is retried already has its finding.
     boolean retained = decision.retained() && !retries.containsKey(offer.witness());
-    firstOfferMicros = retained ? Long.MAX_VALUE : Math.min(firstOfferMicros, monotonicMicros);
+    firstOfferMicros =
+        retained ? Long.MAX_VALUE : Math.min(firstOfferMicros, monotonicMicros - ageMicros);
     occurrenceCount -= offer.occurrenceCount();
     unconfirmed = null;
     long retryMicros =

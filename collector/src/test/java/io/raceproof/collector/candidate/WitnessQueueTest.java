@@ -11,8 +11,11 @@ import io.raceproof.protocol.event.EventId;
 import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.Signature;
 import io.raceproof.protocol.witness.Witness;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class WitnessQueueTest {
   private static final long SECOND = 1_000_000;
@@ -38,9 +41,30 @@ class WitnessQueueTest {
     assertThat(acceptOffer().endMicros()).isEqualTo(59 * SECOND);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "0, false, false, true",
+    "61, false, false, false",
+    "61, true, false, true",
+    "61, false, true, true"
+  })
+  void witnessOfAKnownClassIsKeptPastTheRetentionOnlyIfLateOrRetained(
+      int classAgeSeconds, boolean arrivedLate, boolean retained, boolean expectsWitness) {
+    addWitness(BUSY_KEY, 0);
+    queue.applyDecision(
+        queue.findOffer(judge, 200 * SECOND),
+        new OfferDecision(false, 0, retained).withClassAge(Duration.ofSeconds(classAgeSeconds)),
+        arrivedLate,
+        200 * SECOND);
+
+    queue.removeWitnessesBefore(SECOND, 201 * SECOND);
+
+    assertThat(queue.isEmpty()).isNotEqualTo(expectsWitness);
+  }
+
   private Witness acceptOffer() {
     WitnessOffer offer = queue.findOffer(judge, 0);
-    queue.applyDecision(offer, new OfferDecision(true, 0), 0);
+    queue.applyDecision(offer, new OfferDecision(true, 0), /* arrivedLate= */ false, 0);
     return offer.witness();
   }
 

@@ -44,6 +44,7 @@ final class AdmissionService implements CandidateSink {
   private final NodeService nodes;
   private final UntestedClasses untested;
   private final Reservations reservations = new Reservations();
+  private final FirstOfferTimes firstOfferTimes = new FirstOfferTimes();
   private final OfferPolicy policy;
   private final OccurrenceDeduplicator deduplicator;
   private final Map<Signature, Long> unsavedOccurrences = new LinkedHashMap<>();
@@ -92,7 +93,11 @@ final class AdmissionService implements CandidateSink {
           }
           QueueCapacity capacity = QueueCapacity.measureQueue(state, slotCount);
           return offers.stream()
-              .map(offer -> policy.decideOffer(state, offer, capacity, now))
+              .map(
+                  offer ->
+                      policy
+                          .decideOffer(state, offer, capacity, now)
+                          .withClassAge(firstOfferTimes.recordOffer(offer.witness(), now)))
               .toList();
         });
   }

@@ -63,6 +63,15 @@ class ReplaySchedulingTest {
   }
 
   @Test
+  void decisionDatesTheFirstOfferOfItsClass() throws IOException {
+    assertThat(leader.offerWitness(createAnomaly(1)).classAgeMillis()).isZero();
+    leader.replayWitness(createAnomaly(1), REFUTED);
+    leader.advanceSeconds(70);
+
+    assertThat(leader.offerWitness(createAnomaly(1)).classAgeMillis()).isEqualTo(70_000);
+  }
+
+  @Test
   void onlyNewAnomaliesPassTheLimitOnAssemblies() throws IOException {
     for (int signature = 1; signature <= 64; signature++) {
       assertThat(leader.offerWitness(createWitness(signature, 1, Anomaly.NONE)).accepted())

@@ -1,5 +1,7 @@
 package io.raceproof.protocol.cluster;
 
+import java.time.Duration;
+
 /**
  * The controller's answer to a {@link WitnessOffer}.
  *
@@ -7,9 +9,19 @@ package io.raceproof.protocol.cluster;
  * @param retryAfterMillis the delay before the next offer of this signature, class and anomaly
  * @param retained whether the collector must keep the witness and its log until its next offer,
  *     because only the limit on concurrent assemblies delays it
+ * @param classAgeMillis the time since any collector first offered the class to this leader
  */
-public record OfferDecision(boolean accepted, long retryAfterMillis, boolean retained) {
+public record OfferDecision(
+    boolean accepted, long retryAfterMillis, boolean retained, long classAgeMillis) {
+  public OfferDecision(boolean accepted, long retryAfterMillis, boolean retained) {
+    this(accepted, retryAfterMillis, retained, 0);
+  }
+
   public OfferDecision(boolean accepted, long retryAfterMillis) {
     this(accepted, retryAfterMillis, false);
+  }
+
+  public OfferDecision withClassAge(Duration age) {
+    return new OfferDecision(accepted, retryAfterMillis, retained, age.toMillis());
   }
 }
