@@ -30,6 +30,7 @@ import io.raceproof.protocol.status.EventCounts;
 import io.raceproof.protocol.status.NodeStatus;
 import io.raceproof.protocol.witness.MissingEvidence;
 import io.raceproof.protocol.witness.Witness;
+import io.raceproof.testsupport.KnownBug;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.HashMap;
@@ -123,6 +124,18 @@ class MembershipTest {
     sendStatus(SECOND, List.of(), createProgress(1, 2, 20));
 
     assertThat(leader.getStatus().events().acknowledged()).isEqualTo(200);
+  }
+
+  @Test
+  @KnownBug("W28")
+  void ledgerDoesNotDropAtALeaderChange() throws IOException {
+    registerEmitter(1, "pod-a", 60);
+    sendStatus(FIRST, List.of(), createProgress(1, 5, 100));
+    EventCounts shown = leader.getStatus().events();
+
+    leader.startTerm();
+
+    assertThat(leader.getStatus().events()).isEqualTo(shown);
   }
 
   @Test
