@@ -9,6 +9,7 @@ import io.raceproof.server.config.ServerConfiguration;
 import io.raceproof.server.rpc.ApiError;
 import io.raceproof.server.testing.StubServer;
 import io.raceproof.server.testing.TestNode;
+import io.raceproof.testsupport.KnownBug;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -33,6 +34,29 @@ class WebhookSenderTest {
       assertThatThrownBy(() -> sender.postPayload(webhook, "id", new ApiError("payload")))
           .isInstanceOf(IOException.class);
       assertThat(sender.mayPost()).isFalse();
+    }
+  }
+
+  @Test
+  @KnownBug("webhook-retry-after")
+  void newLeaderWaitsForRetryAfter(@TempDir Path directory) throws IOException {
+    AtomicLong postCount = new AtomicLong();
+    try (TestNode node = new TestNode(directory, null);
+        StubServer receiver =
+            new StubServer(
+                exchange -> {
+                  postCount.incrementAndGet();
+                  exchange.getResponseHeaders().add("Retry-After", "600");
+                  exchange.sendResponseHeaders(429, -1);
+                })) {
+      node.seeder.addReport("stock:1");
+      var webhook = new ServerConfiguration.Webhook(URI.create(receiver.url), "", "", Severity.LOW);
+
+      new WebhookSender(node.url, () -> START).announceFindings(webhook, node.seeder.store);
+      new WebhookSender(node.url, () -> START.plusSeconds(5))
+          .announceFindings(webhook, node.seeder.store);
+
+      assertThat(postCount).hasValue(1);
     }
   }
 
