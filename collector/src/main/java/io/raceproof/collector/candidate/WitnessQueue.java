@@ -186,7 +186,11 @@ final class WitnessQueue {
     } else {
       nextIncompleteOfferMicros = retryMicros;
     }
-    if (decision.accepted()) {
+    if (decision.obsolete()) {
+      Predicate<Witness> obsolete = witness -> witness.endMicros() <= offer.witness().endMicros();
+      witnesses.removeIf(obsolete);
+      retries.keySet().removeIf(obsolete);
+    } else if (decision.accepted()) {
       witnesses.remove(offer.witness());
       retries.remove(offer.witness());
       if (offer.complete()

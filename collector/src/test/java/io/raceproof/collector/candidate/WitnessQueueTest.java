@@ -62,6 +62,24 @@ class WitnessQueueTest {
     assertThat(queue.isEmpty()).isNotEqualTo(expectsWitness);
   }
 
+  @Test
+  void witnessesFromBeforeADeletionDoNotHideARecurrenceOnAReplayedKey() {
+    addWitness(BUSY_KEY, 0);
+    acceptOffer();
+    addWitness(RARE_KEY, 1);
+    addWitness(RARE_KEY, 2);
+    addWitness(BUSY_KEY, 3);
+
+    queue.applyDecision(
+        queue.findOffer(judge, 0),
+        new OfferDecision(false, 0).markObsolete(),
+        /* arrivedLate= */ false,
+        0);
+
+    assertThat(acceptOffer().endMicros()).isEqualTo(3 * SECOND);
+    assertThat(queue.isEmpty()).isTrue();
+  }
+
   private Witness acceptOffer() {
     WitnessOffer offer = queue.findOffer(judge, 0);
     queue.applyDecision(offer, new OfferDecision(true, 0), /* arrivedLate= */ false, 0);

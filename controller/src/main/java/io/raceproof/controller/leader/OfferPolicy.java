@@ -46,7 +46,7 @@ final class OfferPolicy {
     Witness witness = offer.witness();
     untested.clearDeferred(witness);
     if (state.getDeletions().precedesDeletion(witness)) {
-      return deferOffer(DEFERRED_MILLIS, now);
+      return deferOffer(DEFERRED_MILLIS, now).markObsolete();
     }
     SignatureHistory history = state.getSignatures().getHistory(witness.signature());
     boolean reported = history.isReported(state.getReports());

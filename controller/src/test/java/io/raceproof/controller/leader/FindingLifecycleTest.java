@@ -118,6 +118,7 @@ class FindingLifecycleTest {
     leader.state.writeSnapshot(snapshot);
     leader.state.readSnapshot(new ByteArrayInputStream(snapshot.toByteArray()));
 
+    assertThat(leader.offerWitness(createAnomaly(1)).obsolete()).isTrue();
     leader.submitWitness(createAnomaly(1));
     assertThat(leader.listFindings()).isEmpty();
 

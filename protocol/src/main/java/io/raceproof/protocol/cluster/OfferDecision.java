@@ -10,11 +10,16 @@ import java.time.Duration;
  * @param retained whether the collector must keep the witness and its log until its next offer,
  *     because only the limit on concurrent assemblies delays it
  * @param classAgeMillis the time since any collector first offered the class to this leader
+ * @param obsolete whether the witness, like every earlier one, precedes the deletion of its finding
  */
 public record OfferDecision(
-    boolean accepted, long retryAfterMillis, boolean retained, long classAgeMillis) {
+    boolean accepted,
+    long retryAfterMillis,
+    boolean retained,
+    long classAgeMillis,
+    boolean obsolete) {
   public OfferDecision(boolean accepted, long retryAfterMillis, boolean retained) {
-    this(accepted, retryAfterMillis, retained, 0);
+    this(accepted, retryAfterMillis, retained, 0, false);
   }
 
   public OfferDecision(boolean accepted, long retryAfterMillis) {
@@ -22,6 +27,10 @@ public record OfferDecision(
   }
 
   public OfferDecision withClassAge(Duration age) {
-    return new OfferDecision(accepted, retryAfterMillis, retained, age.toMillis());
+    return new OfferDecision(accepted, retryAfterMillis, retained, age.toMillis(), obsolete);
+  }
+
+  public OfferDecision markObsolete() {
+    return new OfferDecision(accepted, retryAfterMillis, retained, classAgeMillis, true);
   }
 }
