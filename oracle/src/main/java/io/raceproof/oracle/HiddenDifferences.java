@@ -1,5 +1,6 @@
 package io.raceproof.oracle;
 
+import io.raceproof.oracle.consequence.Probes;
 import io.raceproof.oracle.anomaly.Comparison;
 import io.raceproof.oracle.anomaly.Edge;
 import io.raceproof.oracle.anomaly.Phrases;
@@ -260,14 +261,25 @@ record HiddenDifferences(Comparison raw, Prover prover) {
                     && !new Healing(raw).expiresInTime(cell)
                     && isGeneratedId(cell))
         .findFirst()
+        .map(this::judgeSecondGrant);
+  }
+
+  private Judgment judgeSecondGrant(Cell cell) {
+    String difference =
+        "Each client is given a generated value of its own for "
+            + Phrases.describeCell(cell)
+            + ", which a serial order creates once";
+    return raw.streamActors()
+        .filter(actor -> !isBookkeeping(cell) && !raw.getSoloRun(actor).agreesOn(cell, raw.getSuspect()))
+        .flatMap(actor -> new Probes(raw).findRejectingReader(cell, actor).stream())
+        .findFirst()
         .map(
-            cell ->
-                judgeProvable(
+            reader ->
+                proveDifference(
                     Violation.Kind.DOUBLE_WIN,
                     cell,
-                    "Each client is given a generated value of its own for "
-                        + Phrases.describeCell(cell)
-                        + ", which a serial order creates once"));
+                    difference + ", and " + Phrases.describeSite(reader) + " knows only one"))
+        .orElseGet(() -> judgeProvable(Violation.Kind.DOUBLE_WIN, cell, difference));
   }
 
   private Judgment judgeProvable(Violation.Kind kind, Cell cell, String difference) {

@@ -1,5 +1,6 @@
 package io.raceproof.oracle.consequence;
 
+import io.raceproof.oracle.outcome.Behavior;
 import io.raceproof.oracle.anomaly.Comparison;
 import io.raceproof.oracle.anomaly.Inputs;
 import io.raceproof.oracle.experiment.Experiment;
@@ -186,6 +187,49 @@ public record Probes(Comparison comparison) {
                                         .answer()
                                         .keySet()
                                         .containsAll(expected.getBehavior(0).answer().keySet()))));
+  }
+
+  /**
+   * Finds a reader that takes the value which {@code actor} alone stores in {@code cell} as an
+   * argument, and answers after the suspect run as if that value had never been issued.
+   */
+  public Optional<Site> findRejectingReader(Cell cell, int actor) {
+    Observation alone =
+        comparison.getObserver().observeRaw(comparison.getSoloRun(actor).getSubject());
+    String value = alone.getValue(cell);
+    return value == null
+        ? Optional.empty()
+        : listReaders(cell).stream()
+            .limit(MAX_READER_COUNT)
+            .flatMap(reader -> reader.trace().findRootEntry().stream())
+            .flatMap(
+                root ->
+                    Inputs.listIds(root).stream()
+                        .filter(id -> id.length() == value.length())
+                        .map(id -> new Probe(root.position().traceId(), Map.of(id, value)))
+                        .map(probe -> new BoundProbe(probe, root, /* own= */ false, null)))
+            .filter(probe -> isRejectedAsUnknown(probe, alone))
+            .map(probe -> probe.root.site())
+            .findFirst();
+  }
+
+  private boolean isRejectedAsUnknown(BoundProbe probe, Observation issuing) {
+    List<Behavior> behaviors =
+        Stream.of(
+                comparison.getSuspect().toExperiment(),
+                issuing.toExperiment(),
+                Experiment.of(Subject.SEED))
+            .flatMap(base -> runProbe(probe, base).stream())
+            .map(run -> run.getBehavior(0))
+            .toList();
+    if (behaviors.size() < 3) {
+      return false;
+    }
+    Behavior actual = behaviors.get(0);
+    return actual.listOperationKeys().equals(behaviors.get(2).listOperationKeys())
+        && !actual
+            .listAnswerDifferences(behaviors.get(2))
+            .containsAll(actual.listAnswerDifferences(behaviors.get(1)));
   }
 
   boolean isNumber(Cell cell) {

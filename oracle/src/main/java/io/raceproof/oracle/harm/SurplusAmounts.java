@@ -1,5 +1,6 @@
 package io.raceproof.oracle.harm;
 
+import java.util.Comparator;
 import io.raceproof.oracle.anomaly.Comparison;
 import io.raceproof.oracle.anomaly.Edge;
 import io.raceproof.oracle.anomaly.Phrases;
@@ -30,9 +31,8 @@ public record SurplusAmounts(Comparison comparison) {
                     comparison
                         .streamActors()
                         .filter(actor -> addsOnlyWhenInterleaved(cell, actor))
-                        .flatMap(actor -> findConsequence(cell, actor).stream())
-                        .filter(unused -> new Healing(comparison).findRepair(cell).isEmpty())
-                        .map(consequence -> createViolation(cell).withConsequence(consequence)))
+                        .flatMap(actor -> findConsequence(cell, actor).map(text -> createViolation(cell, actor).withConsequence(text)).stream())
+                        .filter(unused -> new Healing(comparison).findRepair(cell).isEmpty()))
             .findFirst();
   }
 
@@ -131,8 +131,8 @@ public record SurplusAmounts(Comparison comparison) {
                 read.getType() == AccessType.READ && read.getResource().overlaps(cell.resource()));
   }
 
-  private Violation createViolation(Cell cell) {
-    List<Edge> edges = comparison.getGraph().findAntiDependencies(List.of(cell));
+  private Violation createViolation(Cell cell, int actor) {
+    List<Edge> edges = comparison.getGraph().findAntiDependencies(List.of(cell)).stream().sorted(Comparator.comparing(edge -> edge.getActor() != actor)).toList();
     return new Violation(
         Violation.Kind.STALE_INPUT,
         List.of(cell),

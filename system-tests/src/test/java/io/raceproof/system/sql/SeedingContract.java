@@ -189,6 +189,47 @@ abstract class SeedingContract extends RecordingContract {
     }
   }
 
+  @Test
+  void unknownCellNamesTheUniqueKeyOfItsRow() throws IOException {
+    Seed seed = deriveSeed(recordRequest(production, "SELECT id FROM orders WHERE customer_id = 5"));
+    seed.resetStores();
+
+    List<Event> run = recordRequest(sandbox, "SELECT status FROM orders WHERE customer_id = 5");
+
+    assertThat(seed.findUnknownReads(run).get(0).rowKey()).startsWith("orders:id=");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "SELECT customer_id, sum(amount) AS total FROM orders GROUP BY customer_id | SELECT total FROM shown WHERE customer_id = 5 | true",
+        "SELECT id, quantity - reserved AS available FROM stock | SELECT s.available FROM shown s WHERE s.id = 7 | true",
+        "SELECT id, customer_id, amount FROM orders WHERE status = 'open' | SELECT * FROM shown WHERE customer_id = 5 ORDER BY id | true",
+        "SELECT id, customer_id FROM orders WHERE status = 'open' | SELECT count(*) FROM shown WHERE customer_id = 5 | true",
+        "SELECT customer_id, sum(amount) AS total FROM orders GROUP BY customer_id | SELECT customer_id FROM shown WHERE total > 0 | false",
+        "SELECT id, customer_id FROM orders ORDER BY id LIMIT 1 | SELECT id FROM shown WHERE customer_id = 5 | false"
+      })
+  void queryOfAViewSeedsItsTablesOrIsUnknown(String view, String query, boolean mergeable)
+      throws IOException, SQLException {
+    execute(production, "CREATE VIEW shown AS " + view);
+    execute(sandbox, "CREATE VIEW shown AS " + view);
+    try {
+      List<Event> recorded = recordRequest(production, query);
+      Seed seed = deriveSeed(recorded);
+      seed.resetStores();
+
+      List<Event> run = recordRequest(sandbox, query);
+
+      assertThat(seed.findUnknownReads(run).isEmpty()).isEqualTo(mergeable);
+      assertThat(describeResults(run).equals(describeResults(recorded))).isEqualTo(mergeable);
+    } finally {
+      execute(production, "DROP VIEW shown");
+      execute(sandbox, "DROP VIEW shown");
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

@@ -1,5 +1,7 @@
 package io.raceproof.stores.sql.server;
 
+import io.raceproof.stores.sql.model.ViewMerger;
+import io.raceproof.stores.sql.model.SqlTemplate;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.stores.sql.model.Condition;
@@ -67,10 +69,11 @@ record BoundStatement(
       SqlRequest.Kind kind = SqlRequest.fromBytes(event.operation().request()).kind();
       SqlSession session = SqlSession.fromBytes(event.operation().seedHints());
       SqlIdentity connection = SqlIdentity.valueOf(event.operation().target());
-      for (Execution execution : decodeExecutions(event.operation())) {
-        if (!database.ownsStatement(locateExecution(execution, connection), connection)) {
+      for (Execution recorded : decodeExecutions(event.operation())) {
+        if (!database.ownsStatement(locateExecution(recorded, connection), connection)) {
           continue;
         }
+        Execution execution = mergeView(recorded, database, session.server().schema());
         List<BoundScan> scans =
             execution.model().scans().stream()
                     .allMatch(
@@ -95,6 +98,17 @@ record BoundStatement(
       }
     }
     return statements;
+  }
+
+  private static Execution mergeView(Execution query, Database database, String defaultSchema) {
+    return query.model().scans().stream()
+        .limit(1)
+        .filter(scan -> database.findTable(scan.resolveSchema(defaultSchema), scan.table()).isEmpty())
+        .flatMap(scan -> database.getStoredCode().findView(scan.table()).stream())
+        .map(view -> SqlTemplate.of(view, database.getIdentity().dialect()))
+        .flatMap(view -> ViewMerger.mergeView(query, view).stream())
+        .findFirst()
+        .orElse(query);
   }
 
   StatementModel getModel() {

@@ -129,7 +129,7 @@ final class MysqlServer implements SqlServer {
 
   @Override
   public String getSchemaVersionQuery() {
-    return "SHOW GLOBAL STATUS WHERE Variable_name REGEXP '^Com_(create|alter|drop|rename)_(table|index|trigger|function|procedure)$'";
+    return "SHOW GLOBAL STATUS WHERE Variable_name REGEXP '^Com_(create|alter|drop|rename)_(table|index|trigger|function|procedure|view)$'";
   }
 
   @Override
@@ -139,6 +139,8 @@ final class MysqlServer implements SqlServer {
           WHERE routine_schema = database()
         UNION ALL SELECT 'TRIGGER', event_object_table, action_statement
           FROM information_schema.triggers WHERE event_object_schema = database()
+        UNION ALL SELECT 'VIEW', table_name, view_definition
+          FROM information_schema.views WHERE table_schema = database()
         """;
   }
 

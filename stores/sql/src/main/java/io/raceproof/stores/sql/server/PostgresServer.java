@@ -137,6 +137,7 @@ final class PostgresServer implements SqlServer {
         SELECT count(*), sum(xmin::text::bigint) FROM (
           SELECT xmin FROM pg_attribute WHERE attrelid >= 16384
           UNION ALL SELECT xmin FROM pg_constraint UNION ALL SELECT xmin FROM pg_trigger UNION ALL SELECT xmin FROM pg_policy
+          UNION ALL SELECT xmin FROM pg_rewrite WHERE oid >= 16384
           UNION ALL SELECT xmin FROM pg_proc WHERE oid >= 16384) definitions
         """;
   }
@@ -155,6 +156,8 @@ final class PostgresServer implements SqlServer {
           FROM pg_rules WHERE schemaname <> 'pg_catalog'
         UNION ALL SELECT 'POLICY', relname, coalesce(pg_get_expr(polqual, polrelid), '')
           FROM pg_policy JOIN pg_class c ON c.oid = polrelid WHERE relrowsecurity
+        UNION ALL SELECT 'VIEW', relname, rtrim(pg_get_viewdef(oid), ';')
+          FROM pg_class WHERE relkind = 'v' AND oid >= 16384
         """;
   }
 

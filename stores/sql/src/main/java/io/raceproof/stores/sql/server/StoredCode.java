@@ -1,5 +1,6 @@
 package io.raceproof.stores.sql.server;
 
+import java.util.Optional;
 import io.raceproof.stores.sql.model.SqlValue;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -22,10 +23,12 @@ record StoredCode(List<Definition> definitions) {
     /** A trigger or rule, by the name of its table. */
     TRIGGER,
     /** A row-level security policy that is in force, by the name of its table. */
-    POLICY
+    POLICY,
+    /** A view, by its own name. */
+    VIEW
   }
 
-  record Definition(Kind kind, String name, Set<String> words) {}
+  record Definition(Kind kind, String name, String body, Set<String> words) {}
 
   /** Each of {@code rows} holds a {@link Kind}, a name and a body. */
   static StoredCode of(List<List<SqlValue>> rows) {
@@ -36,6 +39,7 @@ record StoredCode(List<Definition> definitions) {
                     new Definition(
                         Kind.valueOf(row.get(0).text()),
                         row.get(1).text().toLowerCase(Locale.ROOT),
+                        row.get(2).text(),
                         splitWords(row.get(2).text())))
             .toList());
   }
@@ -59,6 +63,12 @@ record StoredCode(List<Definition> definitions) {
       }
     }
     return reached.stream().flatMap(each -> each.words.stream()).collect(Collectors.toSet());
+  }
+
+  /** Returns the query of the only view that has {@code name} in any schema. */
+  Optional<String> findView(String name) {
+    List<Definition> views = listDefinitions(Kind.VIEW, Set.of(name));
+    return views.size() == 1 ? Optional.of(views.get(0).body) : Optional.empty();
   }
 
   private List<Definition> listDefinitions(Kind kind, Set<String> names) {
