@@ -47,6 +47,8 @@ class RecordedCorpusTest {
     return switch (expectation) {
       case HIGH -> high;
       case CONFIRMED -> judgment instanceof Judgment.Harmful;
+      case NOT_CLEARED ->
+          judgment instanceof Judgment.Harmful || judgment instanceof Judgment.Undecided;
       case INCONCLUSIVE -> judgment instanceof Judgment.Undecided;
       case BENIGN -> judgment instanceof Judgment.Benign;
       case AT_MOST_LOW -> !high;

@@ -27,10 +27,11 @@ record RecordedFlow(String name, Expectation expectation, TrialRecord trial) {
   private static final List<String> VERDICT_PRECEDENCE =
       List.of("HIGH", "LOW", "Inconclusive", "Benign", "Refuted");
 
-  /** The labels of docs/fleet.md. */
+  /** The labels of docs/fleet.md, and {@code NOT_CLEARED} for a bug that may stay undecided. */
   enum Expectation {
     HIGH,
     CONFIRMED,
+    NOT_CLEARED,
     INCONCLUSIVE,
     BENIGN,
     AT_MOST_LOW,

@@ -34,8 +34,31 @@ public final class OutsideOrder {
   private final ReplayPlan plan;
   private final Consumers consumers;
 
+  private final boolean keepsUnlikelyEdges;
+
   public OutsideOrder(ReplayPlan plan) {
+    this(plan, /* keepsUnlikelyEdges= */ true);
+  }
+
+  /**
+   * Returns the order without the edges that the clocks' readings contradict, and that only their
+   * uncertainty allows. A proof must keep those edges, but a refutation must not rest on them.
+   */
+  public static OutsideOrder ofLikelyEdges(ReplayPlan plan) {
+    return new OutsideOrder(plan, /* keepsUnlikelyEdges= */ false);
+  }
+
+  /** Whether this order has an edge that {@code other} lacks. */
+  public boolean isStricterThan(OutsideOrder other) {
+    return edgesByInput.entrySet().stream()
+        .anyMatch(
+            edges ->
+                !other.edgesByInput.getOrDefault(edges.getKey(), List.of()).containsAll(edges.getValue()));
+  }
+
+  private OutsideOrder(ReplayPlan plan, boolean keepsUnlikelyEdges) {
     this.plan = plan;
+    this.keepsUnlikelyEdges = keepsUnlikelyEdges;
     consumers = new Consumers(plan.recording());
     for (int receiver = 0; receiver < plan.actors().size(); receiver++) {
       for (int sender = 0; sender < plan.actors().size(); sender++) {
@@ -151,6 +174,7 @@ public final class OutsideOrder {
         reply || consumers.mayFollowHandover(output, input) ? input : findOutsideCause(input);
     long inputMicros = reply ? input.position().endMicros() : cause.position().traceStartMicros();
     if (!isOutput(output)
+        || (!keepsUnlikelyEdges && inputMicros < getOutputMicros(output))
         || Events.isCertainlyBefore(inputMicros, cause, getOutputMicros(output), output)) {
       return Optional.empty();
     }

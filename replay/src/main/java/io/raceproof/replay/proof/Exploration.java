@@ -1,5 +1,6 @@
 package io.raceproof.replay.proof;
 
+import io.raceproof.replay.plan.OutsideOrder;
 import io.raceproof.oracle.harm.InvariantEvaluator;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.finding.Proof;
@@ -259,9 +260,14 @@ final class Exploration {
    *     the recorded build
    * @param explainsAnomaly whether the plan's actors showed an anomaly in production
    * @param limit if not null, the value from which the plan's {@link CheckedCounter} starts
+   * @param outsideOrder if not null, it replaces the plan's own
    */
   record Goal(
-      @Nullable Proof rerunProof, boolean explainsAnomaly, CheckedCounter.@Nullable Limit limit) {}
+      @Nullable Proof rerunProof, boolean explainsAnomaly, CheckedCounter.@Nullable Limit limit, @Nullable OutsideOrder outsideOrder) {
+    Goal(@Nullable Proof rerunProof, boolean explainsAnomaly, CheckedCounter.@Nullable Limit limit) {
+      this(rerunProof, explainsAnomaly, limit, null);
+    }
+  }
 
   /**
    * How to explore.
@@ -281,13 +287,22 @@ final class Exploration {
 
     /** Whether the search has the recorded build, requests and start values. */
     boolean isFirstSearch() {
-      return recordedBuild() && goal.limit == null && provenSchedule == null;
+      return recordedBuild() && goal.limit == null && goal.outsideOrder == null && provenSchedule == null;
     }
 
     Options withLimit(CheckedCounter.Limit limit) {
       return new Options(
           readers,
           new Goal(goal.rerunProof, /* explainsAnomaly= */ false, limit),
+          provenCauses,
+          reuse,
+          provenSchedule);
+    }
+
+    Options withOutsideOrder(OutsideOrder order) {
+      return new Options(
+          readers,
+          new Goal(goal.rerunProof, /* explainsAnomaly= */ false, goal.limit, order),
           provenCauses,
           reuse,
           provenSchedule);

@@ -43,6 +43,11 @@ public final class Prover {
           "The verdict depends on which operation was issued first, which clock uncertainty or a chain of messages leaves open",
           "wait for a later occurrence");
 
+  private static final Verdict UNCERTAIN_OUTSIDE_ORDER =
+      new Verdict.Inconclusive(
+          "The verdict depends on whether the requests overlapped, which clock uncertainty leaves open",
+          "wait for a later occurrence");
+
   /** Of the verdicts on a witness's plans, the first in this list counts. */
   private static final List<Class<? extends Verdict>> VERDICT_PRECEDENCE =
       List.of(
@@ -232,32 +237,43 @@ public final class Prover {
   }
 
   private Verdict provePlan(Candidate candidate, ReplayPlan plan, @Nullable Proof rerunProof) {
-    if (plan.actors().size() == 2) {
-      if (isOrderedFromOutside(plan)) {
-        return ORDERED;
-      }
-      if (rerunProof == null
-          && Commutativity.commuteOn(
-              plan.contested(), plan.eventsByActor().get(0), plan.eventsByActor().get(1))) {
-        return COMMUTING;
-      }
-    }
+    boolean pair = plan.actors().size() == 2;
     boolean anomalous = rerunProof == null && candidate.witness().anomaly() != Anomaly.NONE;
-    if (anomalous) {
-      // An anomaly is often a harm, whose proof would wait for a second start.
-      testbed.preferFreshProcesses(plan.liveSet().getOrigins());
-    }
-    return explorePlan(
-        plan,
+    Exploration.Options options =
         new Exploration.Options(
             readers,
-            new Exploration.Goal(
-                rerunProof,
-                anomalous && plan.actors().size() == 2,
-                findProvenLimit(plan, rerunProof)),
+            new Exploration.Goal(rerunProof, anomalous && pair, findProvenLimit(plan, rerunProof)),
             provenCauses,
             ProcessReuse.WARM,
-            null));
+            null);
+    Verdict verdict = ORDERED;
+    if (!pair || !rulesOutHarm(plan, new OutsideOrder(plan))) {
+      if (pair && rerunProof == null && doActorsCommute(plan)) {
+        return COMMUTING;
+      }
+      if (anomalous) {
+        // An anomaly is often a harm, whose proof would wait for a second start.
+        testbed.preferFreshProcesses(plan.liveSet().getOrigins());
+      }
+      verdict = explorePlan(plan, options);
+    }
+    return anomalous && pair && verdict.dismissesWitness() && needsUnlikelyOrder(plan, options)
+        ? UNCERTAIN_OUTSIDE_ORDER
+        : verdict;
+  }
+
+  private static boolean doActorsCommute(ReplayPlan plan) {
+    return Commutativity.commuteOn(
+        plan.contested(), plan.eventsByActor().get(0), plan.eventsByActor().get(1));
+  }
+
+  /** Whether the pair is harmless only in an order that the clocks' readings contradict. */
+  private boolean needsUnlikelyOrder(ReplayPlan plan, Exploration.Options options) {
+    OutsideOrder likely = OutsideOrder.ofLikelyEdges(plan);
+    return new OutsideOrder(plan).isStricterThan(likely)
+        && !rulesOutHarm(plan, likely)
+        && !doActorsCommute(plan)
+        && !explorePlan(plan, options.withOutsideOrder(likely)).dismissesWitness();
   }
 
   /** A rerun starts from the proof's own value, which need not be the one that its actors read. */
@@ -272,8 +288,7 @@ public final class Prover {
             .orElse(null);
   }
 
-  private boolean isOrderedFromOutside(ReplayPlan plan) {
-    OutsideOrder order = new OutsideOrder(plan);
+  private static boolean rulesOutHarm(ReplayPlan plan, OutsideOrder order) {
     return order.rulesOutHarm()
         && !InvariantEvaluator.constrainsWriteOrder(
             plan.declarations(), plan.eventsByActor().get(0));
@@ -310,12 +325,14 @@ public final class Prover {
           counter.isPresent() && limit != null
               ? counter.get().startFrom(context, limit.value())
               : context;
+      OutsideOrder order = options.goal().outsideOrder();
+      start = order == null ? start : start.withOutsideOrder(order);
       if (!options.recordedBuild()) {
         return new SampledRerun(start, options).explore();
       }
       Exploration exploration = new Exploration(start, options);
       Verdict verdict = exploration.explore();
-      if (verdict instanceof Verdict.Confirmed) {
+      if (verdict instanceof Verdict.Confirmed && order == null) {
         lastHarmfulSchedule = exploration.getHarmfulSchedule();
         lastLimit = limit;
       }

@@ -49,6 +49,11 @@ public record RunContext(
         recordedBuild);
   }
 
+  public RunContext withOutsideOrder(OutsideOrder replacement) {
+    return new RunContext(
+        testbed, stores, plan, seed, replacement, counterparts, placeholders, randomKeys, recordedBuild);
+  }
+
   public RunContext withPlan(ReplayPlan replacement) {
     return new RunContext(
         testbed,

@@ -85,6 +85,19 @@ class OutsideOrderTest {
   }
 
   @Test
+  void likelyOrderOmitsOnlyEdgesThatTheClockReadingsContradict() {
+    ReplayPlan contradicted =
+        TraceBuilder.planPair(createUpdate(1, 100, 9), createUpdate(2, 145, 8), Declarations.NONE);
+    ReplayPlan supported =
+        TraceBuilder.planPair(createUpdate(1, 100, 9), createUpdate(2, 153, 8), Declarations.NONE);
+
+    assertThat(OutsideOrder.ofLikelyEdges(contradicted).isEmpty()).isTrue();
+    assertThat(new OutsideOrder(contradicted).isStricterThan(OutsideOrder.ofLikelyEdges(contradicted))).isTrue();
+    assertThat(listStartEdges(supported)).extracting(OutsideOrder.Edge::certain).containsExactly(false);
+    assertThat(new OutsideOrder(supported).isStricterThan(OutsideOrder.ofLikelyEdges(supported))).isFalse();
+  }
+
+  @Test
   void keepsTheClientsOrderWhenUncertaintyAllowsEdgesInBothDirections() {
     for (long debitEndMicros : new long[] {108, 200}) {
       TraceBuilder open =
