@@ -1,10 +1,10 @@
 package io.raceproof.oracle;
 
-import io.raceproof.oracle.consequence.Probes;
 import io.raceproof.oracle.anomaly.Comparison;
 import io.raceproof.oracle.anomaly.Edge;
 import io.raceproof.oracle.anomaly.Phrases;
 import io.raceproof.oracle.consequence.Healing;
+import io.raceproof.oracle.consequence.Probes;
 import io.raceproof.oracle.experiment.Subject;
 import io.raceproof.oracle.harm.Remedies;
 import io.raceproof.oracle.harm.UnappliedAmounts;
@@ -270,7 +270,9 @@ record HiddenDifferences(Comparison raw, Prover prover) {
             + Phrases.describeCell(cell)
             + ", which a serial order creates once";
     return raw.streamActors()
-        .filter(actor -> !isBookkeeping(cell) && !raw.getSoloRun(actor).agreesOn(cell, raw.getSuspect()))
+        .filter(
+            actor ->
+                !isBookkeeping(cell) && !raw.getSoloRun(actor).agreesOn(cell, raw.getSuspect()))
         .flatMap(actor -> new Probes(raw).findRejectingReader(cell, actor).stream())
         .findFirst()
         .map(

@@ -48,7 +48,7 @@ record RecordedFlow(String name, Expectation expectation, TrialRecord trial) {
       trials =
           lines
               .filter(line -> line.contains(LOG_MARKER))
-              .map(line -> Base64.getDecoder().decode(line.substring(line.lastIndexOf(' ') + 1)))
+              .map(line -> Base64.getUrlDecoder().decode(line.substring(line.lastIndexOf(' ') + 1)))
               .map(frame -> Json.decodeValue(Zstd.decompress(frame), TrialRecord.class))
               .toList();
     }

@@ -1,12 +1,12 @@
 package io.raceproof.oracle.consequence;
 
-import io.raceproof.oracle.outcome.Behavior;
 import io.raceproof.oracle.anomaly.Comparison;
 import io.raceproof.oracle.anomaly.Inputs;
 import io.raceproof.oracle.experiment.Experiment;
 import io.raceproof.oracle.experiment.Probe;
 import io.raceproof.oracle.experiment.Reader;
 import io.raceproof.oracle.experiment.Subject;
+import io.raceproof.oracle.outcome.Behavior;
 import io.raceproof.oracle.outcome.Cell;
 import io.raceproof.oracle.outcome.CellEditor;
 import io.raceproof.oracle.outcome.Messages;

@@ -1,6 +1,5 @@
 package io.raceproof.oracle.harm;
 
-import java.util.Comparator;
 import io.raceproof.oracle.anomaly.Comparison;
 import io.raceproof.oracle.anomaly.Edge;
 import io.raceproof.oracle.anomaly.Phrases;
@@ -12,6 +11,7 @@ import io.raceproof.oracle.outcome.StepAccess;
 import io.raceproof.protocol.config.ResourceDeclaration;
 import io.raceproof.protocol.event.AccessType;
 import java.math.BigDecimal;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -31,7 +31,11 @@ public record SurplusAmounts(Comparison comparison) {
                     comparison
                         .streamActors()
                         .filter(actor -> addsOnlyWhenInterleaved(cell, actor))
-                        .flatMap(actor -> findConsequence(cell, actor).map(text -> createViolation(cell, actor).withConsequence(text)).stream())
+                        .flatMap(
+                            actor ->
+                                findConsequence(cell, actor)
+                                    .map(text -> createViolation(cell, actor).withConsequence(text))
+                                    .stream())
                         .filter(unused -> new Healing(comparison).findRepair(cell).isEmpty()))
             .findFirst();
   }
@@ -132,7 +136,10 @@ public record SurplusAmounts(Comparison comparison) {
   }
 
   private Violation createViolation(Cell cell, int actor) {
-    List<Edge> edges = comparison.getGraph().findAntiDependencies(List.of(cell)).stream().sorted(Comparator.comparing(edge -> edge.getActor() != actor)).toList();
+    List<Edge> edges =
+        comparison.getGraph().findAntiDependencies(List.of(cell)).stream()
+            .sorted(Comparator.comparing(edge -> edge.getActor() != actor))
+            .toList();
     return new Violation(
         Violation.Kind.STALE_INPUT,
         List.of(cell),

@@ -190,7 +190,9 @@ public final class SandboxLaboratory implements Laboratory {
               Objects.requireNonNullElse(pathParameters, List.of()),
               verdict);
       LOGGER.trace(
-          "trial {}", Base64.getEncoder().encodeToString(Zstd.compress(Json.encodeValue(record))));
+          // The log's redaction would mask text between slashes as a secret path segment.
+          "trial {}",
+          Base64.getUrlEncoder().encodeToString(Zstd.compress(Json.encodeValue(record))));
     }
   }
 

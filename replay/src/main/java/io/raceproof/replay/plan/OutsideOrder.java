@@ -53,7 +53,10 @@ public final class OutsideOrder {
     return edgesByInput.entrySet().stream()
         .anyMatch(
             edges ->
-                !other.edgesByInput.getOrDefault(edges.getKey(), List.of()).containsAll(edges.getValue()));
+                !other
+                    .edgesByInput
+                    .getOrDefault(edges.getKey(), List.of())
+                    .containsAll(edges.getValue()));
   }
 
   private OutsideOrder(ReplayPlan plan, boolean keepsUnlikelyEdges) {

@@ -1,6 +1,5 @@
 package io.raceproof.replay.proof;
 
-import io.raceproof.replay.plan.OutsideOrder;
 import io.raceproof.oracle.harm.InvariantEvaluator;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.finding.Proof;
@@ -8,6 +7,7 @@ import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.run.RunStep;
 import io.raceproof.protocol.witness.ReaderSource;
+import io.raceproof.replay.plan.OutsideOrder;
 import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.schedule.RunContext;
 import io.raceproof.replay.schedule.RunResult;
@@ -263,8 +263,12 @@ final class Exploration {
    * @param outsideOrder if not null, it replaces the plan's own
    */
   record Goal(
-      @Nullable Proof rerunProof, boolean explainsAnomaly, CheckedCounter.@Nullable Limit limit, @Nullable OutsideOrder outsideOrder) {
-    Goal(@Nullable Proof rerunProof, boolean explainsAnomaly, CheckedCounter.@Nullable Limit limit) {
+      @Nullable Proof rerunProof,
+      boolean explainsAnomaly,
+      CheckedCounter.@Nullable Limit limit,
+      @Nullable OutsideOrder outsideOrder) {
+    Goal(
+        @Nullable Proof rerunProof, boolean explainsAnomaly, CheckedCounter.@Nullable Limit limit) {
       this(rerunProof, explainsAnomaly, limit, null);
     }
   }
@@ -287,7 +291,10 @@ final class Exploration {
 
     /** Whether the search has the recorded build, requests and start values. */
     boolean isFirstSearch() {
-      return recordedBuild() && goal.limit == null && goal.outsideOrder == null && provenSchedule == null;
+      return recordedBuild()
+          && goal.limit == null
+          && goal.outsideOrder == null
+          && provenSchedule == null;
     }
 
     Options withLimit(CheckedCounter.Limit limit) {

@@ -51,7 +51,15 @@ public record RunContext(
 
   public RunContext withOutsideOrder(OutsideOrder replacement) {
     return new RunContext(
-        testbed, stores, plan, seed, replacement, counterparts, placeholders, randomKeys, recordedBuild);
+        testbed,
+        stores,
+        plan,
+        seed,
+        replacement,
+        counterparts,
+        placeholders,
+        randomKeys,
+        recordedBuild);
   }
 
   public RunContext withPlan(ReplayPlan replacement) {

@@ -92,9 +92,14 @@ class OutsideOrderTest {
         TraceBuilder.planPair(createUpdate(1, 100, 9), createUpdate(2, 153, 8), Declarations.NONE);
 
     assertThat(OutsideOrder.ofLikelyEdges(contradicted).isEmpty()).isTrue();
-    assertThat(new OutsideOrder(contradicted).isStricterThan(OutsideOrder.ofLikelyEdges(contradicted))).isTrue();
-    assertThat(listStartEdges(supported)).extracting(OutsideOrder.Edge::certain).containsExactly(false);
-    assertThat(new OutsideOrder(supported).isStricterThan(OutsideOrder.ofLikelyEdges(supported))).isFalse();
+    assertThat(
+            new OutsideOrder(contradicted).isStricterThan(OutsideOrder.ofLikelyEdges(contradicted)))
+        .isTrue();
+    assertThat(listStartEdges(supported))
+        .extracting(OutsideOrder.Edge::certain)
+        .containsExactly(false);
+    assertThat(new OutsideOrder(supported).isStricterThan(OutsideOrder.ofLikelyEdges(supported)))
+        .isFalse();
   }
 
   @Test

@@ -191,7 +191,8 @@ abstract class SeedingContract extends RecordingContract {
 
   @Test
   void unknownCellNamesTheUniqueKeyOfItsRow() throws IOException {
-    Seed seed = deriveSeed(recordRequest(production, "SELECT id FROM orders WHERE customer_id = 5"));
+    Seed seed =
+        deriveSeed(recordRequest(production, "SELECT id FROM orders WHERE customer_id = 5"));
     seed.resetStores();
 
     List<Event> run = recordRequest(sandbox, "SELECT status FROM orders WHERE customer_id = 5");

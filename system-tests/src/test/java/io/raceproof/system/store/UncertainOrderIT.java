@@ -17,12 +17,15 @@ import io.raceproof.server.config.LocalCatalog;
 import io.raceproof.stores.api.StoreSet;
 import io.raceproof.system.LocalServers;
 import io.raceproof.system.sql.SqlFixture;
+import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A race is not cleared because clock uncertainty allows that its requests did not overlap. */
@@ -46,7 +49,8 @@ class UncertainOrderIT extends VerdictFixture {
             .createStatement()
             .execute(SCHEMA + "INSERT INTO t_guard VALUES (1, 10, 5), (1000, 10, 5)");
       }
-      configuration = writeConfiguration("cluster", Map.of("databases", Map.of("shop", "shop.sql")));
+      configuration =
+          writeConfiguration("cluster", Map.of("databases", Map.of("shop", "shop.sql")));
       startService(configuration);
       // Loads the SQL parser.
       assertThat(sendRequest("guard", 1).join()).isEqualTo(204);
@@ -57,7 +61,14 @@ class UncertainOrderIT extends VerdictFixture {
       stopCluster();
     }
     Candidate recorded = BundleFile.readBundle(bundle).candidate();
-    Path agentJar = Path.of(System.getProperty("raceproof.root"), "agent/target/raceproof-agent.jar");
+    Path root = Path.of(System.getProperty("raceproof.root"));
+    Path agentJar = root.resolve("agent/target/raceproof-agent.jar");
+    // The sandbox inherits the class path, and the tests' protobuf is not the product's.
+    try (Stream<Path> libraries = Files.list(root.resolve("server/target/lib"))) {
+      System.setProperty(
+          "java.class.path",
+          libraries.map(Path::toString).collect(Collectors.joining(File.pathSeparator)));
+    }
 
     try (Sandbox sandbox =
         new Sandbox(SandboxOptions.createDefault(agentJar).withUnisolatedFallback(entry -> true))) {
@@ -70,6 +81,8 @@ class UncertainOrderIT extends VerdictFixture {
 
       assertThat(verdict).isInstanceOf(Verdict.Inconclusive.class);
       assertThat(verdict.describeReason()).contains("whether the requests overlapped");
+    } finally {
+      System.setProperty("java.class.path", CLASS_PATH);
     }
   }
 

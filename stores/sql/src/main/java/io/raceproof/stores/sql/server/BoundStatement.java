@@ -1,7 +1,5 @@
 package io.raceproof.stores.sql.server;
 
-import io.raceproof.stores.sql.model.ViewMerger;
-import io.raceproof.stores.sql.model.SqlTemplate;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.stores.sql.model.Condition;
@@ -12,6 +10,7 @@ import io.raceproof.stores.sql.model.SqlRequest;
 import io.raceproof.stores.sql.model.SqlResult;
 import io.raceproof.stores.sql.model.SqlSession;
 import io.raceproof.stores.sql.model.SqlStatement;
+import io.raceproof.stores.sql.model.SqlTemplate;
 import io.raceproof.stores.sql.model.SqlValue;
 import io.raceproof.stores.sql.model.StatementCache;
 import io.raceproof.stores.sql.model.StatementModel;
@@ -19,6 +18,7 @@ import io.raceproof.stores.sql.model.StatementModel.ColumnReference;
 import io.raceproof.stores.sql.model.StatementModel.JoinCondition;
 import io.raceproof.stores.sql.model.StatementModel.Output;
 import io.raceproof.stores.sql.model.TableScan;
+import io.raceproof.stores.sql.model.ViewMerger;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -103,7 +103,8 @@ record BoundStatement(
   private static Execution mergeView(Execution query, Database database, String defaultSchema) {
     return query.model().scans().stream()
         .limit(1)
-        .filter(scan -> database.findTable(scan.resolveSchema(defaultSchema), scan.table()).isEmpty())
+        .filter(
+            scan -> database.findTable(scan.resolveSchema(defaultSchema), scan.table()).isEmpty())
         .flatMap(scan -> database.getStoredCode().findView(scan.table()).stream())
         .map(view -> SqlTemplate.of(view, database.getIdentity().dialect()))
         .flatMap(view -> ViewMerger.mergeView(query, view).stream())

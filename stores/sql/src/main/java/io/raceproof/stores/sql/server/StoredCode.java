@@ -1,12 +1,12 @@
 package io.raceproof.stores.sql.server;
 
-import java.util.Optional;
 import io.raceproof.stores.sql.model.SqlValue;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
