@@ -46,6 +46,12 @@ class RemedyTest {
         assertAnswers(
             remedy, judge.apply(declareKeys(remedy, ResourceDeclaration.Kind.BOOKKEEPING)));
       }
+      // As the only printed declaration, it must leave no other question.
+      if (remedy.contains("kind: bookkeeping}]")) {
+        assertThat(judge.apply(declareKeys(remedy, ResourceDeclaration.Kind.BOOKKEEPING)))
+            .as(remedy)
+            .hasOnlyElementsOfTypes(Judgment.Harmless.class, Judgment.Benign.class);
+      }
       if (remedy.contains("kind: query")) {
         assertAnswers(remedy, judge.apply(declareCall(remedy, Dependency.Kind.QUERY)));
       }

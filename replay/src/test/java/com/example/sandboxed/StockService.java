@@ -4,15 +4,19 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import redis.clients.jedis.Jedis;
 
 /**
  * Sells one unit per request. The path selects a racy or an atomic update, and a receipt or none.
+ * With "once", a process ignores an order that it has seen.
  */
 public final class StockService {
   private static final AtomicLong RECEIPT_SEQUENCE = new AtomicLong(1000);
+  private static final Set<String> SEEN_ORDERS = ConcurrentHashMap.newKeySet();
 
   private StockService() {}
 
@@ -27,6 +31,10 @@ public final class StockService {
     String path = exchange.getRequestURI().getPath();
     try (exchange;
         Jedis redis = new Jedis("127.0.0.1", 6379)) {
+      if (path.contains("once") && !SEEN_ORDERS.add(exchange.getRequestURI().getQuery())) {
+        exchange.sendResponseHeaders(200, -1);
+        return;
+      }
       String stored = redis.get("stock:7");
       if (path.contains("atomic")) {
         redis.decrBy("stock:7", 3);

@@ -5,12 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.witness.Candidate;
+import io.raceproof.testsupport.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -24,28 +25,46 @@ class OverloadTest {
     CPU
   }
 
-  static Stream<Arguments> listOverloads() {
-    return LongStream.rangeClosed(1, Long.getLong("simulation.overloadSeedCount", 1))
-        .boxed()
-        .flatMap(
-            seed ->
-                Stream.of(
-                    Arguments.of(seed, Bottleneck.DISK, 1 << 20, 10, 80),
-                    Arguments.of(seed, Bottleneck.DISK, 1 << 20, 6, 80),
-                    Arguments.of(seed, Bottleneck.DISK, 1 << 20, 2, 80),
-                    Arguments.of(seed, Bottleneck.DISK, 128 << 10, 3, 70),
-                    Arguments.of(seed, Bottleneck.CPU, 512 << 10, 3, 55)));
-  }
-
-  @ParameterizedTest(name = "seed {0}, {1} of {2} bytes/s, {3} times the capacity")
-  @MethodSource("listOverloads")
-  void samplesWholeSlicesAndThenRecovers(
+  /** Traffic of {@code factor} times the capacity that {@code limitBytesPerSecond} gives. */
+  record Overload(
       long seed,
       Bottleneck bottleneck,
       int limitBytesPerSecond,
       int factor,
-      long minThroughputPercent) {
-    Simulation simulation = new Simulation(seed, Mutation.NONE);
+      long minThroughputPercent) {}
+
+  static Stream<Overload> listOverloads() {
+    return LongStream.rangeClosed(1, Long.getLong("simulation.overloadSeedCount", 1))
+        .boxed()
+        .flatMap(OverloadTest::streamOverloads);
+  }
+
+  private static Stream<Overload> streamOverloads(long seed) {
+    return Stream.of(
+        new Overload(seed, Bottleneck.CPU, 512 << 10, 3, 55),
+        new Overload(seed, Bottleneck.DISK, 128 << 10, 3, 70),
+        new Overload(seed, Bottleneck.DISK, 1 << 20, 10, 80),
+        new Overload(seed, Bottleneck.DISK, 1 << 20, 6, 80),
+        new Overload(seed, Bottleneck.DISK, 1 << 20, 2, 80));
+  }
+
+  /** Ends at the first case that fails. */
+  @Test
+  @KnownBug("P9")
+  void samplesWholeSlicesAndThenRecoversOnOtherSeeds() {
+    LongStream.rangeClosed(2, 8)
+        .boxed()
+        .flatMap(OverloadTest::streamOverloads)
+        .forEach(this::samplesWholeSlicesAndThenRecovers);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listOverloads")
+  void samplesWholeSlicesAndThenRecovers(Overload overload) {
+    Bottleneck bottleneck = overload.bottleneck();
+    int limitBytesPerSecond = overload.limitBytesPerSecond();
+    int factor = overload.factor();
+    Simulation simulation = new Simulation(overload.seed(), Mutation.NONE);
     SimulatedCluster cluster = simulation.cluster;
     if (bottleneck == Bottleneck.CPU) {
       // Only connections spread this load.
@@ -66,7 +85,7 @@ class OverloadTest {
     emitForAMinute(simulation, factor * capacity, /* frequentRace= */ factor > 2);
 
     assertThat(cluster.history.countAcknowledgedBytes(startMicros) / 60)
-        .isGreaterThan(capacity * minThroughputPercent / 100);
+        .isGreaterThan(capacity * overload.minThroughputPercent() / 100);
     assertThat(cluster.emitters)
         .map(emitter -> emitter.session.getLedger())
         .anyMatch(ledger -> ledger.refused() > 0 || bottleneck == Bottleneck.CPU)

@@ -85,6 +85,18 @@ class ProcessReuseIT {
     assertThat(racy.startCount).as("the sequence is noise, so one fresh process suffices").isOne();
   }
 
+  @Test
+  void serviceThatRemembersItsRequestsIsConfirmedOnlyOnFreshProcesses() throws IOException {
+    TestbedFixture fixture = TestbedFixture.startRun(STOCK);
+
+    Result result = proveCandidate(fixture, recordRace(fixture, "/sell/once"), ProvenCauses.NONE);
+
+    assertThat(result.verdict).isInstanceOf(Verdict.Confirmed.class);
+    assertThat(result.startCount)
+        .as("four references and three reproductions")
+        .isGreaterThanOrEqualTo(7);
+  }
+
   /** Records two requests whose commands alternate, and ends the process that served them. */
   private static Candidate recordRace(TestbedFixture fixture, String path) {
     LocalTestbed testbed = fixture.getTestbed();

@@ -49,9 +49,17 @@ class BuildFingerprintsTest {
     Files.writeString(file.resolveSibling("service.log"), "started");
     assertThat(builds.computeFingerprints(services)).isEqualTo(first);
 
+    // The replacement has the size and modification time of the old file.
     Files.setLastModifiedTime(
         Files.writeString(directory.resolve("next"), "other"), FileTime.fromMillis(0));
     Files.move(directory.resolve("next"), file, StandardCopyOption.REPLACE_EXISTING);
-    assertThat(builds.computeFingerprints(services)).containsOnlyKeys("shop").isNotEqualTo(first);
+    Map<String, Long> renamed = builds.computeFingerprints(services);
+    assertThat(renamed).containsOnlyKeys("shop").isNotEqualTo(first);
+
+    Files.writeString(file, "third");
+    assertThat(builds.computeFingerprints(services))
+        .containsOnlyKeys("shop")
+        .isNotEqualTo(first)
+        .isNotEqualTo(renamed);
   }
 }

@@ -3,7 +3,9 @@ package io.raceproof.system.broker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.finding.BundleFile;
+import io.raceproof.system.LogSegments;
 import io.raceproof.system.ServiceFixture;
 import java.io.File;
 import java.io.IOException;
@@ -24,6 +26,9 @@ import org.junit.jupiter.api.Test;
  * system property {@code test.client.jar} selects another version of the client library.
  */
 abstract class BrokerContract extends ServiceFixture {
+  private static final String CARD_NUMBER = "4111111111111111";
+  private static final String CREDENTIAL = "opensesame";
+
   final int brokerPort = servicePort + 2;
   private final int redisPort = servicePort + 1;
   private final Class<?> service;
@@ -42,6 +47,7 @@ abstract class BrokerContract extends ServiceFixture {
     startProcess("redis", "redis-server", "--bind", "127.0.0.1", "--port", redisPort, "--save", "");
     startService(writeConfiguration("cluster", Map.of()));
     sendTraffic();
+    checkStoredEvents();
 
     awaitWhileRunning()
         .pollInterval(Duration.ofSeconds(2))
@@ -58,6 +64,24 @@ abstract class BrokerContract extends ServiceFixture {
     checkBundle("spread:");
   }
 
+  /** The agent replaces the card number and the credential, and keeps their names. */
+  private void checkStoredEvents() {
+    awaitWhileRunning()
+        .pollInterval(Duration.ofSeconds(1))
+        .untilAsserted(
+            () ->
+                assertThat(joinRequests(LogSegments.readEvents(directory.resolve("cluster"))))
+                    .containsPattern("170 card=\\d{16}")
+                    .contains("Authorization")
+                    .doesNotContain(CARD_NUMBER, CREDENTIAL));
+  }
+
+  private static String joinRequests(List<Event> events) {
+    return events.stream()
+        .map(event -> event.operation().request().toUtf8() + event.operation().seedHints().toUtf8())
+        .collect(Collectors.joining());
+  }
+
   private void checkBundle(String keyPrefix) throws IOException {
     String api = getApiOption();
     String id =
@@ -71,17 +95,15 @@ abstract class BrokerContract extends ServiceFixture {
     Path bundle = directory.resolve("report.bundle");
     assertThat(getExitStatus("export", id, "--output", bundle, api)).isZero();
     String recorded =
-        BundleFile.readBundle(bundle).candidate().traces().stream()
-            .flatMap(trace -> trace.events().stream())
-            .map(
-                event ->
-                    event.operation().request().toUtf8() + event.operation().seedHints().toUtf8())
-            .collect(Collectors.joining());
+        joinRequests(
+            BundleFile.readBundle(bundle).candidate().traces().stream()
+                .flatMap(trace -> trace.events().stream())
+                .toList());
     // Minimization may replace the name "card" by a token of equal length.
     assertThat(recorded)
         .containsPattern("[a-z]{4}=\\d{16}")
         .contains("Authorization")
-        .doesNotContain("4111111111111111", "opensesame");
+        .doesNotContain(CARD_NUMBER, CREDENTIAL);
     assertThat(
             getExitStatus("replay", bundle, "--config", writeConfiguration("raceproof", Map.of())))
         .isEqualTo(1);

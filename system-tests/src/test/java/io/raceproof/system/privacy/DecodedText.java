@@ -11,6 +11,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
@@ -25,6 +26,10 @@ final class DecodedText {
   private static final Pattern BASE64 = Pattern.compile("[\\w+/-]{24,}");
   private static final Pattern HEX = Pattern.compile("(?<!\\p{XDigit})(?:\\p{XDigit}{2}){16,}+");
   private static final Pattern COMPRESSION_HEADER = Pattern.compile("\\x1f\\x8b\\x08|\\x78\\x9c");
+  private static final Pattern LONG_NUMBER = Pattern.compile("\\d{13,}");
+
+  /** Below this count of distinct long numbers, a PIN inside one is never taken for chance. */
+  private static final int MIN_CHANCE_NUMBER_COUNT = 50;
 
   private final Set<String> texts = new HashSet<>();
 
@@ -51,18 +56,28 @@ final class DecodedText {
     return this;
   }
 
-  /** Returns the {@code values} that occur, in any letter case. */
+  /**
+   * Returns the {@code values} that occur, in any letter case. In about 1% of a cluster's runs, a
+   * timestamp or 64-bit id contains a PIN by chance, so one such match is ignored, but not two.
+   */
   List<String> findValues(List<String> values) {
-    String all =
-        String.join("\n", texts).toLowerCase(Locale.ROOT).replace('+', ' ').replace("\0", "");
-    // A PIN can occur by chance inside one of thousands of timestamps and 64-bit ids.
-    String withoutLongNumbers = all.replaceAll("\\d{13,}", " ");
-    return values.stream()
-        .filter(
-            value ->
-                (value.matches("\\d{1,8}") ? withoutLongNumbers : all)
-                    .contains(value.toLowerCase(Locale.ROOT).replace('+', ' ')))
-        .toList();
+    String all = normalizeText(String.join("\n", texts)).replace("\0", "");
+    List<String> found =
+        values.stream().filter(value -> all.contains(normalizeText(value))).toList();
+    String withoutLongNumbers = LONG_NUMBER.matcher(all).replaceAll(" ");
+    List<String> embedded =
+        found.stream()
+            .filter(value -> value.matches("\\d{1,8}") && !withoutLongNumbers.contains(value))
+            .toList();
+    boolean chance =
+        embedded.size() == 1
+            && LONG_NUMBER.matcher(all).results().map(MatchResult::group).distinct().count()
+                >= MIN_CHANCE_NUMBER_COUNT;
+    return chance ? found.stream().filter(value -> !embedded.contains(value)).toList() : found;
+  }
+
+  private static String normalizeText(String text) {
+    return text.toLowerCase(Locale.ROOT).replace('+', ' ');
   }
 
   /** A length prefix may look like a part of the run, so every alignment is decoded. */

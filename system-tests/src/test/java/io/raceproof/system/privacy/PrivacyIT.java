@@ -10,13 +10,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.net.httpserver.HttpServer;
 import io.raceproof.checker.ProofChecker;
-import io.raceproof.protocol.batch.Batch;
-import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.finding.BundleFile;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.stores.api.StoreSet;
 import io.raceproof.system.LocalServers;
+import io.raceproof.system.LogSegments;
 import io.raceproof.system.ServiceFixture;
 import io.raceproof.system.sql.SqlFixture;
 import java.io.File;
@@ -28,7 +27,6 @@ import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -37,11 +35,12 @@ import java.sql.DriverManager;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import org.assertj.core.api.SoftAssertions;
@@ -62,16 +61,12 @@ class PrivacyIT extends ServiceFixture {
   private static final String CATALOG_KEY = "cat6Wm3Zp9Jd2Fy8Ru4N";
   private static final String CATALOG_CREDENTIAL = "cred5Xk7Gq1Bv9Ty3Lw";
 
-  /** The layout of a log record's header. */
-  private static final int LENGTH_OFFSET = 8;
-
-  private static final int BATCH_OFFSET = 20;
-
   private final DocumentGenerator generator = new DocumentGenerator(Long.getLong("test.seed", 1));
   private final HttpClient client = HttpClient.newHttpClient();
   private final List<byte[]> webhookBodies = new CopyOnWriteArrayList<>();
   private final int redisPort = servicePort + 1;
   private final SoftAssertions softly = new SoftAssertions();
+  private final Set<Event> loggedEvents = new HashSet<>();
   private String databaseUrl = "";
 
   @Test
@@ -99,8 +94,10 @@ class PrivacyIT extends ServiceFixture {
       startService(Files.writeString(configuration, settings.toString()));
       for (int memberCount = 0; memberCount < 6; memberCount++) {
         sendMemberTraffic();
+        readLogs();
       }
       sendSamples();
+      readLogs();
 
       awaitWhileRunning().pollInterval(Duration.ofSeconds(2)).untilAsserted(this::checkFindings);
       List<String> ids =
@@ -274,7 +271,13 @@ class PrivacyIT extends ServiceFixture {
     return runRaceproof("findings", "--json", getApiOption()).valueStream().toList();
   }
 
+  /** The collectors delete a batch after 105 s, which is sooner than a slow run ends. */
+  private void readLogs() throws IOException {
+    loggedEvents.addAll(LogSegments.readEvents(directory.resolve("cluster")));
+  }
+
   private void checkFindings() throws IOException {
+    readLogs();
     JsonNode findings = listFindings();
     assertThat(findings)
         .as("%s", findings)
@@ -320,6 +323,7 @@ class PrivacyIT extends ServiceFixture {
   private void checkStoredFiles() throws IOException {
     DecodedText stored =
         new DecodedText().addContent(Files.readAllBytes(directory.resolve("service.log")));
+    stored.addContent(Json.encodeValue(loggedEvents));
     addFiles(directory.resolve("cluster").toFile(), stored);
 
     checkHiddenSamples("stored files", stored);
@@ -338,26 +342,15 @@ class PrivacyIT extends ServiceFixture {
         if (file.isFile() && !file.getPath().contains("archive")) {
           assertOwnerOnly(file.toPath());
           byte[] content = Files.readAllBytes(file.toPath());
-          stored.addContent(file.getName().endsWith(".segment") ? decodeSegment(content) : content);
+          stored.addContent(
+              LogSegments.isSegment(file)
+                  ? Json.encodeValue(LogSegments.decodeEvents(content))
+                  : content);
         }
       } catch (NoSuchFileException deleted) {
         // The cluster is still running.
       }
     }
-  }
-
-  private static byte[] decodeSegment(byte[] segment) {
-    List<Event> events = new ArrayList<>();
-    for (int start = 0; start + BATCH_OFFSET < segment.length; ) {
-      int end = start + BATCH_OFFSET + ByteBuffer.wrap(segment).getInt(start + LENGTH_OFFSET);
-      if (end <= segment.length) {
-        events.addAll(
-            Batch.decode(Bytes.wrap(Arrays.copyOfRange(segment, start + BATCH_OFFSET, end)))
-                .decodeEvents());
-      }
-      start = end;
-    }
-    return Json.encodeValue(events);
   }
 
   private void checkDeletion(String id) throws Exception {
