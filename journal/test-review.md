@@ -1,0 +1,55 @@
+# Review of changed tests
+
+The reviewer, a model, had written none of the product or its tests. The question for each test was whether it is as strict as before its change,
+or follows a change of behavior that a journal explains. The ids T3 to T16 name changes up to 79ac6e69. All runs shared 32 cores with a load average of 130 to 400.
+
+## Pruning
+
+With `-Dpruning.seedCount=6000`, `PruningTest` and `ArrivalOrderTest` passed seeds 0 to 5,999 at c3d7ece6. `PruningTest`'s reference, generator and assertions are
+those of 79ac6e69, line for line. Its shard also gets the new lateness limit. `ArrivalOrderTest` is new, and has a reference of its own that adds increments and appends.
+
+## Changes up to 79ac6e69
+
+| Id | Test | Verdict | Restored |
+|---|---|---|---|
+| T3 | `OverloadTest` ran only seed 1 | Loose. Seeds 1 to 8 fail 11 of 40 cases: 7 in the recovery of a saturated CPU, and 4 with no complete candidate from a later slice. None fails a throughput bound | Seeds 2 to 8, as the known bug P9. The bounds of 70% and 55% still guard only against regressions |
+| T4 | The simulation exempted races near a double loss | It hid a bug | By [its fix](bug-L2.md). No race is exempt |
+| T5 | The leak search ignored a PIN inside any run of 13 digits | Too wide. The cause is plausible: one run's files held about 20,000 sequences of 8 digits in such runs | Only one such match is ignored, and only among 50 or more long numbers. `DecodedTextTest` shows both sides |
+| T6 | `BrokerContract` accepted any four letters for `card=` | Right for a bundle, but nothing checked that the agent keeps the name | The collectors' stored events must have `card=` with a token, and neither secret |
+| T7 | `ProcessReuseIT` expected 1 process start instead of 7 | Right for a sequence, which is noise. But no test counted the fresh processes any more | A service that remembers its requests must be confirmed, with at least 7 starts |
+| T8 | `SqlReplayIT` declares five unread rows | Deliberate: they differ from the three remarks only in names and values, so no experiment separates them | Nothing. The README's known issues name the lost recall |
+| T8 | `RedisReplayIT` accepts one report for two subscribers | Right, but the change let any scenarios of any `ScenarioContract` share a report | Only scenarios that share their faulty lines may |
+| T10 | The recorded corpus omits flows with a wrong verdict | Loose: it guards only against regressions | Nothing here. `corpus/verify` runs every flow |
+| T11 | The privacy samples expected two wrong results | Pinned bugs | By their fixes: the `INSERT` is hidden, and `ski_pass` is kept |
+| T12 | The fault test's exemptions in a4446aa0 | Sound, by reading: each change narrows an exemption or adds a rule | Nothing. The rule on restored copies has still not run against a build without its fix |
+| T13 | The fault test's workload in 17e7049 | Sound for its purpose: each race needs a signature of its own. The limit of 1,200 s stays, because the agent keeps 1,024 first path segments | The scenario `controllers` now changes the voters. Drains are still never prolonged, and power losses are still simulated |
+| T14 | The simulation was not repeated after its last fix | Seed 3169 and seeds 0 to 399 pass in both modes, without T4's exemption | Nothing. 10,000 histories were not run |
+| T15 | The fleet's `CORRECT`, `AT_MOST_LOW` and `CONFIRMED` | Never loosened: the history has no weakened label or rule. `CORRECT` still accepts `inconclusive`, which the score counts separately | Nothing |
+| T16 | The seat flow counts free seats | It dropped a real race that ends `inconclusive` | `OverwrittenSeatTest`, a model of the first form, as a known bug |
+| T16 | `earlyeviction`'s audit accepts an empty cache | Stricter: the flow is a bug, so it must violate the audit | |
+| T16 | Safety cases of 30 MiB and 2,000 levels | Sound: with 40 MiB and 5,000 levels, the service fails without the agent too | |
+| T16 | `full-heap` tolerates errors while the heap is full | Loose, although one run had no such error in any mode | Nothing: any thread's allocation can cause one, so the assertion would depend on timing |
+
+## Changes since 79ac6e69
+
+| Test | Verdict | Restored |
+|---|---|---|
+| `PrivacyIT` | It [searched deleted logs](bug-privacy-test-retention.md). Its only literal in an `INSERT` with a column list had become positional | It reads the logs in time, and has such a sample |
+| `FidelityIT` accepted any reason with "settings" | Its first expectation was wrong for `unwatched`, whose sandbox adds a command and omits none. The replacement was too wide | Each scenario needs its own reason |
+| `BuildFingerprintsTest` renamed a file instead of overwriting it | One case had replaced the other | Both |
+| `RemedyTest` replaced a test of `ClearanceTest` | Wider, but a `bookkeeping` remedy only had to remove its own question | If it is the only printed declaration, it must clear every interleaving |
+| The case `expiresale` left the open groups with a declaration | Without one, the race is still `inconclusive` | It is also in `open/undecided` |
+| `FindingLifecycleTest`: a confirmed class, not signature, is only counted | [Deliberate](bug-misses-7.md). `ReportSamplingTest` asserts the opposite of both removed checks | |
+| `FindingLifecycleTest`, `ReplaySchedulingTest`: a witness after a deletion is recent | [Deliberate](bug-guards-5.md), and a new test has the old witness | |
+| `BacklogTest`, `ReplaySchedulingTest`: larger queue, recent witnesses | [Deliberate](bug-L3.md) | |
+| `FleetAuditIT`: up to 8 trials of a hot row | [Sound](bug-hot-row-overlap.md): the audit is unchanged, and other flows were already extended until their first harm | |
+| `ModuleBoundariesIT` exempts one package | [Deliberate](bug-guards-1.md). `replay.redact` imports three classes of the agent | |
+| `SchedulerTest` expects the step limit's message | The test was new, and [its fix was undone](bug-guards-6.md). `open/undecided` asserts the right behavior | |
+| `RejectedRequestsTest` doubts a 409 | [Deliberate](bug-lifecycle-5.md) | |
+| `HiddenAmountTest` uses two orders | [Deliberate](bug-double-click.md): one order that is sent twice is now reported | |
+| The case of a variant during a rolling upgrade | [Deliberate](bug-upgrade-loses-variant.md): the old format proves no such variant | |
+| `RedactionDigestTest` has a new digest | It came with new redaction rules. The outputs were not compared | |
+| `SqlClassifierTest`, `RecordingContract`, `ApiServerTest`, `StateDeterminismTest`, `StateMigrationTest`, `MembershipTest`, `BundleFileTest` | As strict: exact expectations of new accesses, formats and clocks | |
+| `ScheduleSearchTest`, the broker scenarios, `RedissonIT`, `ConcurrencyIT`, `AgentLifecycleIT` | Stricter: more inputs | |
+
+The other changes since 79ac6e69 add tests or change helpers.
