@@ -20,7 +20,10 @@ import redis.clients.jedis.Jedis;
 
 /** A sandbox whose service lacks a flag that production has set neither reports nor clears. */
 class FidelityIT extends ServiceFixture {
-  private static final List<String> SCENARIOS = List.of("watched", "unwatched");
+  /** The sandbox omits a recorded WATCH in one scenario, and adds one in the other. */
+  private static final Map<String, String> EXPECTED_REASONS =
+      Map.of(
+          "watched", "does not repeat its recorded WATCH", "unwatched", "one of them always waits");
 
   private final int redisPort = servicePort + 1;
   private final HttpClient client = HttpClient.newHttpClient();
@@ -48,12 +51,9 @@ class FidelityIT extends ServiceFixture {
               assertThat(
                       listFindings()
                           .valueStream()
-                          .filter(
-                              finding ->
-                                  finding.required("state").asText().equals("inconclusive")
-                                      && finding.path("reason").asText().contains("settings"))
+                          .filter(FidelityIT::hasExpectedReason)
                           .map(FidelityIT::getScenario))
-                  .containsAll(SCENARIOS);
+                  .containsAll(EXPECTED_REASONS.keySet());
             });
     assertThat(listFindings().valueStream().map(finding -> finding.required("state").asText()))
         .doesNotContain("confirmed");
@@ -62,7 +62,7 @@ class FidelityIT extends ServiceFixture {
   private void sendRequestPairs() {
     int id = nextId++;
     List<CompletableFuture<HttpResponse<Void>>> responses =
-        SCENARIOS.stream()
+        EXPECTED_REASONS.keySet().stream()
             .map(
                 scenario ->
                     URI.create("http://127.0.0.1:" + servicePort + "/" + scenario + "/" + id))
@@ -73,6 +73,13 @@ class FidelityIT extends ServiceFixture {
             .map(request -> client.sendAsync(request, HttpResponse.BodyHandlers.discarding()))
             .toList();
     assertThat(responses).map(response -> response.join().statusCode()).containsOnly(204);
+  }
+
+  private static boolean hasExpectedReason(JsonNode finding) {
+    String expectedReason = EXPECTED_REASONS.get(getScenario(finding));
+    return expectedReason != null
+        && finding.required("state").asText().equals("inconclusive")
+        && finding.path("reason").asText().contains(expectedReason);
   }
 
   private static String getScenario(JsonNode finding) {

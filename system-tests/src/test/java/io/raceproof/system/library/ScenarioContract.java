@@ -12,7 +12,9 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -48,7 +50,23 @@ abstract class ScenarioContract extends ServiceFixture {
               assertThat(listScenarios(findings, "pending")).as("%s", findings).isEmpty();
             });
     assertThat(directory.resolve("service.log")).content().doesNotContain("raceproof-agent:");
+    assertThat(listFindings().valueStream().filter(finding -> hasState(finding, "confirmed")))
+        .map(
+            finding ->
+                finding
+                    .required("resources")
+                    .valueStream()
+                    .map(ScenarioContract::getScenario)
+                    .collect(Collectors.toSet()))
+        .as("the scenarios of each report")
+        .allMatch(
+            scenarios -> scenarios.size() == 1 || getBugsWithOneCause().containsAll(scenarios));
     checkReports();
+  }
+
+  /** Returns the bugs that share their faulty lines, and so may share a report. */
+  Set<String> getBugsWithOneCause() {
+    return Set.of();
   }
 
   void startServices() throws IOException {
@@ -76,10 +94,18 @@ abstract class ScenarioContract extends ServiceFixture {
   private static List<String> listScenarios(JsonNode findings, String state) {
     return findings
         .valueStream()
-        .filter(finding -> finding.required("state").asText().equals(state))
+        .filter(finding -> hasState(finding, state))
         .flatMap(finding -> finding.required("resources").valueStream())
-        .map(resource -> resource.asText().split(":", 2)[0])
+        .map(ScenarioContract::getScenario)
         .distinct()
         .toList();
+  }
+
+  private static boolean hasState(JsonNode finding, String state) {
+    return finding.required("state").asText().equals(state);
+  }
+
+  private static String getScenario(JsonNode resource) {
+    return resource.asText().split(":", 2)[0];
   }
 }
