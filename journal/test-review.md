@@ -19,7 +19,7 @@ those of 79ac6e69, line for line. Its shard also gets the new lateness limit. `A
 | T7 | `ProcessReuseIT` expected 1 process start instead of 7 | Right for a sequence, which is noise. But no test counted the fresh processes any more | A service that remembers its requests must be confirmed, with at least 7 starts |
 | T8 | `SqlReplayIT` declares five unread rows | Deliberate: they differ from the three remarks only in names and values, so no experiment separates them | Nothing. The README's known issues name the lost recall |
 | T8 | `RedisReplayIT` accepts one report for two subscribers | Right, but the change let any scenarios of any `ScenarioContract` share a report | Only scenarios that share their faulty lines may |
-| T10 | The recorded corpus omits flows with a wrong verdict | Loose: it guards only against regressions | Nothing here. `corpus/verify` runs every flow |
+| T10 | The recorded corpus omits flows with a wrong verdict | Loose | Sets 2 and 3 now have every bug, and a bug that is still undecided must not be cleared. Sets 1, 4 and 5 have no recording |
 | T11 | The privacy samples expected two wrong results | Pinned bugs | By their fixes: the `INSERT` is hidden, and `ski_pass` is kept |
 | T12 | The fault test's exemptions in a4446aa0 | Sound, by reading: each change narrows an exemption or adds a rule | Nothing. The rule on restored copies has still not run against a build without its fix |
 | T13 | The fault test's workload in 17e7049 | Sound for its purpose: each race needs a signature of its own. The limit of 1,200 s stays, because the agent keeps 1,024 first path segments | The scenario `controllers` now changes the voters. Drains are still never prolonged, and power losses are still simulated |
