@@ -10,6 +10,7 @@ import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,11 @@ final class PreImageSampler {
   private static final int OPAQUE_READS_PER_SECOND = 50;
   private static final int OTHER_COMMANDS_PER_SECOND = 10;
   private static final long REFUSAL_BACKOFF_SECONDS = 600;
+
+  /** The error codes of a server's temporary states. */
+  private static final Set<String> TRANSIENT_CODES =
+      Set.of("BUSY", "CLUSTERDOWN", "LOADING", "MASTERDOWN", "OOM", "TRYAGAIN");
+
   private static final boolean ENABLED =
       !AgentRuntime.getBackend().isReplay() && AgentSettings.arePreImagesEnabled();
   private static final Map<InetSocketAddress, Long> RETRY_SECONDS = new ConcurrentHashMap<>();
@@ -77,12 +83,13 @@ final class PreImageSampler {
   }
 
   static void reportRefusal(RedisEndpoint endpoint, RedisValue.ErrorReply error) {
-    if (RedisSession.isRedirection(error)) {
+    String code = error.message().split(" ", 2)[0];
+    if (RedisSession.isRedirection(error) || TRANSIENT_CODES.contains(code)) {
       return;
     }
     RETRY_SECONDS.put(endpoint.getAddress(), budget.second + REFUSAL_BACKOFF_SECONDS);
     AgentRuntime.getBackend()
-        .countUnwatched("redis", "pre-image probe refused: " + error.message().split(" ", 2)[0]);
+        .countUnwatched("redis", "pre-image probe refused: " + code);
   }
 
   private record Budget(long second, Map<Long, Integer> countsBySite) {}
