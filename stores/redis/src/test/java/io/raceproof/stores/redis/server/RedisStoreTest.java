@@ -3,6 +3,7 @@ package io.raceproof.stores.redis.server;
 import static io.raceproof.stores.redis.server.RecordingClient.createPendingOperation;
 import static io.raceproof.stores.redis.server.RecordingClient.parseCommand;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.raceproof.payload.DisplayText;
 import io.raceproof.protocol.codec.Bytes;
@@ -11,6 +12,7 @@ import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.Trace;
+import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.run.StoreState;
 import io.raceproof.stores.api.QueuedMessage;
 import io.raceproof.stores.api.Seed;
@@ -68,6 +70,19 @@ class RedisStoreTest {
   void stopServer() throws IOException {
     client.close();
     stores.close();
+  }
+
+  @Test
+  void explainsAnOperationOfAWriterWithoutTheAgent() throws IOException {
+    Event recorded = client.recordCommand("SET stock 9");
+    Operation operation = recorded.operation();
+    Event emitted =
+        recorded.withOperation(
+            new Operation(operation.protocol(), "redis://0123456789abcdef/0", operation.request(), operation.response(), operation.completion()));
+
+    assertThatThrownBy(() -> stores.beginJob(List.of(new Trace(emitted.position().traceId(), List.of(emitted)))))
+        .isInstanceOf(SandboxException.class)
+        .hasMessageContaining("only the agent records");
   }
 
   @Test
