@@ -14,6 +14,7 @@ public final class Hooks {
               ROOT + "jdbc",
               "org.postgresql.Driver",
               "org.postgresql.jdbc",
+              "org.postgresql.xa.",
               "org.postgresql.core.v3.QueryExecutorImpl",
               "org.mariadb.jdbc.",
               "com.mysql.cj.jdbc.",

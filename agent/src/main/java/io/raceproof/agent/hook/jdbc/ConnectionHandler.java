@@ -6,6 +6,7 @@ import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.stores.sql.model.SqlRequest;
 import io.raceproof.stores.sql.model.SqlTemplate;
 import java.util.Objects;
+import java.sql.Connection;
 import org.jspecify.annotations.Nullable;
 
 /** Intercepts a connection's statements and transaction boundaries. */
@@ -20,7 +21,7 @@ final class ConnectionHandler implements CallHandler {
   public @Nullable Object handleCall(DriverCall call) throws Throwable {
     Object argument = call.getArgument(0);
     return switch (call.getName()) {
-      case "createStatement", "prepareStatement", "prepareCall" -> {
+      case "createStatement", "prepareStatement", "prepareCall", "clientPrepareStatement", "serverPrepareStatement" -> {
         Object statement = requireNonNull(call.invokeDriver());
         if (call.isMadeByDriver()) {
           InterceptionAdvice.removeHandler(statement);
@@ -29,6 +30,14 @@ final class ConnectionHandler implements CallHandler {
           InterceptionAdvice.addHandler(statement, new StatementHandler(template, session));
         }
         yield statement;
+      }
+      // A multi-host connection returns its current physical connection.
+      case "unwrap" -> {
+        Object unwrapped = call.invokeDriver();
+        if (unwrapped instanceof Connection) {
+          InterceptionAdvice.addHandler(unwrapped, this);
+        }
+        yield unwrapped;
       }
       case "commit" -> session.endTransaction(SqlRequest.Kind.COMMIT, call);
       case "setAutoCommit" -> session.setAutoCommit(Objects.equals(argument, true), call);

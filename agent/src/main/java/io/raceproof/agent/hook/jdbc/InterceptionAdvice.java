@@ -24,18 +24,31 @@ import org.jspecify.annotations.Nullable;
  */
 final class InterceptionAdvice {
   private static final WeakIdentityMap<Object, CallHandler> HANDLERS = new WeakIdentityMap<>();
-  private static final Map<String, Method> METHODS_BY_SIGNATURE = indexMethods();
+  private static final Map<String, Method> METHODS_BY_SIGNATURE =
+      // AutoCloseable comes last, so that its close() serves both of the others.
+      indexMethods(List.of(Connection.class, PreparedStatement.class, AutoCloseable.class));
+  private static final ClassValue<Map<String, Method>> METHODS_BY_CLASS =
+      new ClassValue<>() {
+        @Override
+        protected Map<String, Method> computeValue(Class<?> type) {
+          return indexMethods(List.of(type));
+        }
+      };
   private static final ThreadLocal<boolean[]> INSIDE_HANDLER =
       ThreadLocal.withInitial(() -> new boolean[1]);
 
   private InterceptionAdvice() {}
 
   static void addHandler(Object target, CallHandler handler) {
-    HANDLERS.put(target, handler);
+    for (Object alias = target; alias != null; alias = ProxyTargets.findTarget(alias)) {
+      HANDLERS.put(alias, handler);
+    }
   }
 
   static void removeHandler(Object target) {
-    HANDLERS.remove(target);
+    for (Object alias = target; alias != null; alias = ProxyTargets.findTarget(alias)) {
+      HANDLERS.remove(alias);
+    }
   }
 
   @Instead(
@@ -70,6 +83,18 @@ final class InterceptionAdvice {
         : interceptCall(target, method, arguments);
   }
 
+  /** MySQL's driver has two families of such methods outside JDBC. */
+  @Instead(
+      type = {"com.mysql.*Connection", "com.mysql.*ConnectionImpl"},
+      method = {"clientPrepareStatement", "serverPrepareStatement"},
+      optional = true)
+  static @Nullable Object interceptVendorMethod(
+      @This Object target, @MethodSignature String signature, @Arguments Object[] arguments) {
+    Method method =
+        INSIDE_HANDLER.get()[0] ? null : METHODS_BY_CLASS.get(target.getClass()).get(signature);
+    return method == null ? null : interceptCall(target, method, arguments);
+  }
+
   /** With several hosts in its URL, MySQL's driver returns proxies of its own. */
   @Instead(
       type = {"com.mysql.*.MultiHostConnectionProxy", "com.mysql.*$JdbcInterfaceProxy"},
@@ -95,10 +120,9 @@ final class InterceptionAdvice {
     }
   }
 
-  private static Map<String, Method> indexMethods() {
+  private static Map<String, Method> indexMethods(List<Class<?>> types) {
     Map<String, Method> methods = new HashMap<>();
-    // AutoCloseable comes last, so that its close() serves both of the others.
-    for (Class<?> type : List.of(Connection.class, PreparedStatement.class, AutoCloseable.class)) {
+    for (Class<?> type : types) {
       for (Method method : type.getMethods()) {
         String descriptor =
             MethodType.methodType(void.class, method.getParameterTypes())
