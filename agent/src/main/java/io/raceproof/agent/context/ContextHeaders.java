@@ -10,7 +10,28 @@ public final class ContextHeaders {
   /** No context parses from it, so its receiver takes the sender's work for unordered. */
   private static final String OVERSIZED = "0";
 
+  /** The default limit of Jetty and Tomcat. Operators raise it in powers of two. */
+  private static final int MIN_HEAD_LIMIT_BYTES = 8192;
+
+  /** Covers the status line, the agent's header names, and the headers that a server adds last. */
+  private static final int HEAD_MARGIN_BYTES = 320;
+
   private ContextHeaders() {}
+
+  /**
+   * Returns whether {@code header} can join {@code headBytes} of other headers without crossing a
+   * likely limit of their size. Declares a gap if it cannot.
+   */
+  public static boolean admitHeader(String header, int headBytes) {
+    long limitBytes = Math.max(MIN_HEAD_LIMIT_BYTES, Long.highestOneBit(headBytes) * 2);
+    Backend backend = AgentRuntime.getBackend();
+    if (headBytes + header.length() + HEAD_MARGIN_BYTES <= limitBytes || backend.isReplay()) {
+      return true;
+    }
+    backend.reportLoss(Gap.Cause.OVERSIZED_EVENT);
+    backend.countUnwatched("agent", "context beside headers of almost " + limitBytes + " bytes");
+    return false;
+  }
 
   /** Declares a gap in place of a {@code context} that is too long. */
   public static String formatHeader(CausalContext context) {

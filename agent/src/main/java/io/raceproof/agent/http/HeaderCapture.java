@@ -23,6 +23,7 @@ public final class HeaderCapture {
 
   private int fieldCount;
   private int sizeBytes;
+  private int wireBytes;
   private @Nullable String context;
 
   private long contentLength = -1;
@@ -45,6 +46,7 @@ public final class HeaderCapture {
       }
       fields[fieldCount++] = name;
       fields[fieldCount++] = value;
+      wireBytes += name.length() + value.length() + ": \r\n".length();
       sizeBytes += BYTES_PER_HEADER + value.length();
     }
   }
@@ -138,6 +140,11 @@ public final class HeaderCapture {
 
   int estimateBytes() {
     return sizeBytes;
+  }
+
+  /** Returns the size in HTTP/1.1, without the headers of the body's framing and of the agent. */
+  int getWireBytes() {
+    return wireBytes;
   }
 
   @Nullable String getContext() {

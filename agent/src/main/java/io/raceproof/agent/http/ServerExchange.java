@@ -116,8 +116,9 @@ public final class ServerExchange implements ContentSource {
       setHeader.accept(CausalContext.HEADER_NAME, null);
       setHeader.accept(BODIES_HEADER_NAME, null);
     }
-    if (callerInstrumented) {
-      setHeader.accept(CausalContext.HEADER_NAME, ContextHeaders.formatHeader(context));
+    String header = callerInstrumented ? ContextHeaders.formatHeader(context) : null;
+    if (header != null && ContextHeaders.admitHeader(header, headers.getWireBytes())) {
+      setHeader.accept(CausalContext.HEADER_NAME, header);
       if (!requestBody.isComplete()) {
         setHeader.accept(BODIES_HEADER_NAME, "caller");
       }

@@ -1,6 +1,5 @@
 package io.raceproof.agent.hook.jetty;
 
-import io.raceproof.agent.http.BodyCapture;
 import io.raceproof.agent.http.HeaderCapture;
 import io.raceproof.agent.http.ServerExchange;
 import java.nio.ByteBuffer;
@@ -45,20 +44,9 @@ final class CapturingStream extends HttpStream.Wrapper {
     return chunk;
   }
 
-  /** Captures the part of a small body that the handler ignored and Jetty is about to discard. */
-  void captureUnreadBody() {
-    for (int byteCount = 0;
-        byteCount < BodyCapture.MAX_UNREAD_BYTES && !exchange.getRequestBody().isComplete(); ) {
-      Content.Chunk chunk = read();
-      if (chunk == null) {
-        break;
-      }
-      byteCount += chunk.remaining() + 1;
-      chunk.release();
-      if (chunk.isLast() || chunk.getFailure() != null) {
-        break;
-      }
-    }
+  /** Returns a stream that captures the reads from {@code inner} for the same exchange. */
+  CapturingStream wrapInner(HttpStream inner) {
+    return new CapturingStream(inner, exchange, response);
   }
 
   @Override

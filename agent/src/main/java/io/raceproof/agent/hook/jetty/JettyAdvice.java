@@ -9,13 +9,16 @@ import io.raceproof.agent.weave.Advice.After;
 import io.raceproof.agent.weave.Advice.Before;
 import io.raceproof.agent.weave.Advice.Field;
 import io.raceproof.agent.weave.Advice.State;
-import io.raceproof.agent.weave.Advice.This;
 import io.raceproof.agent.weave.Advice.Thrown;
 import java.util.Objects;
 import org.eclipse.jetty.http.HttpURI;
 import org.eclipse.jetty.server.HttpChannel;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
+import io.raceproof.agent.util.WeakIdentityMap;
+import io.raceproof.agent.weave.Advice.Argument;
+import org.eclipse.jetty.server.HttpStream;
+import io.raceproof.agent.weave.Advice.This;
 import org.jspecify.annotations.Nullable;
 
 /** Records the exchanges of Jetty 12, below all of its servlet environments. */
@@ -24,7 +27,11 @@ final class JettyAdvice {
       "org.eclipse.jetty.server.internal.HttpChannelState$HandlerInvoker";
   private static final String EE10_CHANNEL = "org.eclipse.jetty.ee10.servlet.ServletChannel";
   private static final String EE11_CHANNEL = "org.eclipse.jetty.ee11.servlet.ServletChannel";
-  private static final String EXCHANGE_ATTRIBUTE = "io.raceproof.exchange";
+  private static final String STREAM = "org.eclipse.jetty.server.HttpStream";
+  private static final WeakIdentityMap<Request, ServerExchange> EXCHANGES = new WeakIdentityMap<>();
+
+  /** The stream whose unread body this thread is discarding. */
+  private static final ThreadLocal<CapturingStream> DISCARDING = new ThreadLocal<>();
 
   private JettyAdvice() {}
 
@@ -46,7 +53,7 @@ final class JettyAdvice {
     Response response = (Response) Reflection.invokeGetter(channel, "getResponse");
     request.addHttpStreamWrapper(
         stream -> new CapturingStream(stream, exchange, Objects.requireNonNull(response)));
-    request.setAttribute(EXCHANGE_ATTRIBUTE, exchange);
+    EXCHANGES.put(request, exchange);
     return exchange.enterDispatch();
   }
 
@@ -54,10 +61,8 @@ final class JettyAdvice {
       type = {EE10_CHANNEL, EE11_CHANNEL},
       method = "handle()")
   static @Nullable Dispatch resumeExchange(@Field("_request") @Nullable Request request) {
-    return request != null
-            && request.getAttribute(EXCHANGE_ATTRIBUTE) instanceof ServerExchange exchange
-        ? exchange.enterDispatch()
-        : null;
+    ServerExchange exchange = request == null ? null : EXCHANGES.get(Request.unWrap(request));
+    return exchange == null ? null : exchange.enterDispatch();
   }
 
   @After(
@@ -70,10 +75,26 @@ final class JettyAdvice {
     }
   }
 
-  @Before(type = "org.eclipse.jetty.server.HttpStream$Wrapper", method = "consumeAvailable")
-  static void captureUnreadBody(@This Object stream) {
+  @Before(type = STREAM + "$Wrapper", method = "consumeAvailable")
+  static void beginDiscarding(@This Object stream) {
     if (stream instanceof CapturingStream capturing) {
-      capturing.captureUnreadBody();
+      DISCARDING.set(capturing);
     }
+  }
+
+  @After(type = STREAM + "$Wrapper", method = "consumeAvailable")
+  static void endDiscarding(@Thrown @Nullable Throwable failure) {
+    DISCARDING.remove();
+  }
+
+  /** Jetty discards an ignored body by reading from the innermost {@code stream}. */
+  @Before(
+      type = STREAM,
+      method = "consumeAvailable(Lorg/eclipse/jetty/server/HttpStream;",
+      optional = true,
+      replaceArgument = 0)
+  static HttpStream captureUnreadBody(@Argument(0) HttpStream stream) {
+    CapturingStream outer = DISCARDING.get();
+    return outer == null ? stream : outer.wrapInner(stream);
   }
 }
