@@ -1,5 +1,7 @@
 package com.example.jdk;
 
+import com.google.common.util.concurrent.AbstractScheduledService;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -16,6 +18,7 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Date;
 import java.util.List;
 import java.util.Random;
@@ -25,9 +28,11 @@ import java.util.UUID;
 import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.DelayQueue;
 import java.util.concurrent.Delayed;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
@@ -44,7 +49,9 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.TransferQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -78,6 +85,30 @@ public final class ConcurrencyApp {
     }
   }
 
+  @SuppressWarnings("serial")
+  private static class WorkQueue extends LinkedBlockingQueue<String> {}
+
+  @SuppressWarnings("serial")
+  private static final class OverridingQueue extends WorkQueue {
+    @Override
+    public void put(String element) {
+      offer(element);
+    }
+
+    @Override
+    public String take() throws InterruptedException {
+      return super.take();
+    }
+  }
+
+  /** Has a method of {@link BlockingQueue} without implementing that interface. */
+  @SuppressWarnings("serial")
+  private static final class NonBlockingQueue<E> extends ConcurrentLinkedQueue<E> {
+    void put(E element) {
+      add(element);
+    }
+  }
+
   private ConcurrencyApp() throws IOException {}
 
   public static void main(String[] arguments) throws IOException {
@@ -87,6 +118,7 @@ public final class ConcurrencyApp {
     app.addQueueIdioms();
     app.addJobs();
     app.addWaitingLoops();
+    app.addReschedulingJobs();
     app.server.createContext("/mark", exchange -> respond(exchange, "marked"));
     app.server.createContext("/values", exchange -> respond(exchange, consumeValues()));
     app.server.createContext("/silent", exchange -> {});
@@ -247,6 +279,25 @@ public final class ConcurrencyApp {
           batched.take();
           batched.drainTo(new ArrayList<>());
         });
+    WorkQueue subclass = new WorkQueue();
+    addWorker("queue-subclass", () -> subclass.put(""), () -> subclass.take());
+    OverridingQueue overriding = new OverridingQueue();
+    addWorker("queue-override", () -> overriding.put(""), overriding::take);
+    BlockingQueue<String> collected = new LinkedBlockingQueue<>();
+    Collection<String> sink = collected;
+    addWorker("collection-add", () -> sink.add(""), () -> collected.take());
+    BlockingQueue<String> allCollected = new LinkedBlockingQueue<>();
+    Collection<String> batchSink = allCollected;
+    addWorker("collection-add-all", () -> batchSink.addAll(List.of("")), () -> allCollected.take());
+    NonBlockingQueue<DueWork> nonBlocking = new NonBlockingQueue<>();
+    addWorker(
+        "queue-own-method",
+        () -> nonBlocking.put(new DueWork()),
+        () -> {
+          while (nonBlocking.poll() == null) {
+            Thread.sleep(5);
+          }
+        });
     BlockingQueue<String> history = new LinkedBlockingQueue<>();
     addIdiom("fill-history", () -> history.put("element"));
     Runnable evict =
@@ -272,6 +323,16 @@ public final class ConcurrencyApp {
   private void addWaitingLoops() {
     addLoop("latch-loop", () -> new CountDownLatch(1).await(1, TimeUnit.MILLISECONDS));
     addLoop("semaphore-loop", () -> new Semaphore(0).tryAcquire(1, TimeUnit.MILLISECONDS));
+    addLoop("poll-loop", () -> new LinkedBlockingQueue<>().poll(1, TimeUnit.MILLISECONDS));
+    addLoop("deque-loop", () -> new LinkedBlockingDeque<>().pollLast(1, TimeUnit.MILLISECONDS));
+    addLoop("guava-loop", () -> Uninterruptibles.sleepUninterruptibly(1, TimeUnit.MILLISECONDS));
+    addLoop(
+        "time-unit-loop",
+        () -> {
+          synchronized (this) {
+            TimeUnit.MILLISECONDS.timedWait(this, 1);
+          }
+        });
     addLoop(
         "monitor-loop",
         () -> {
@@ -331,6 +392,54 @@ public final class ConcurrencyApp {
           }
           return null;
         });
+  }
+
+  private void addReschedulingJobs() {
+    scheduleRuns(
+        "callable-job", 2, run -> scheduler.schedule(() -> runAndReturn(run), 1, TimeUnit.MILLISECONDS));
+    Executor delayed = CompletableFuture.delayedExecutor(1, TimeUnit.MILLISECONDS, pool);
+    scheduleRuns("run-async-job", 2, run -> CompletableFuture.runAsync(run, delayed));
+    scheduleRuns("supply-async-job", 2, run -> CompletableFuture.supplyAsync(() -> runAndReturn(run), delayed));
+    scheduleRuns("resubmitted-job", 2, pool::execute);
+    scheduler.schedule(
+        () -> {
+          mark("job-parent");
+          return scheduler.schedule(() -> markAsync("job-child").get(), 1, TimeUnit.MILLISECONDS);
+        },
+        1,
+        TimeUnit.MILLISECONDS);
+    new AbstractScheduledService() {
+      private int runCount;
+
+      @Override
+      protected void runOneIteration() {
+        if (++runCount <= 2) {
+          ConcurrencyApp.this.mark("guava-service");
+        }
+      }
+
+      @Override
+      protected Scheduler scheduler() {
+        return Scheduler.newFixedDelaySchedule(1, 10, TimeUnit.MILLISECONDS);
+      }
+    }.startAsync();
+  }
+
+  private static String runAndReturn(Runnable run) {
+    run.run();
+    return "";
+  }
+
+  /** Each run pauses, and then passes the next one to {@code submit}. */
+  private void scheduleRuns(String name, int runCount, Consumer<Runnable> submit) {
+    if (runCount > 0) {
+      submit.accept(
+          () -> {
+            mark(name);
+            LockSupport.parkNanos(1_000_000);
+            scheduleRuns(name, runCount - 1, submit);
+          });
+    }
   }
 
   private TimerTask createTimerTask(String name, int runLimit) {

@@ -11,12 +11,12 @@ final class CallRewriter extends MethodVisitor {
   private static final String TIME_CALLS = Type.getInternalName(TimeCalls.class);
   private static final int ADDED_STACK_SLOTS = 2;
 
-  private final Replacements replacements;
+  private final CallResolver resolver;
   private final int callerHash;
 
-  CallRewriter(MethodVisitor output, Replacements replacements, int callerHash) {
+  CallRewriter(MethodVisitor output, CallResolver resolver, int callerHash) {
     super(Opcodes.ASM9, output);
-    this.replacements = replacements;
+    this.resolver = resolver;
     this.callerHash = callerHash;
   }
 
@@ -38,11 +38,16 @@ final class CallRewriter extends MethodVisitor {
       Replacement replacement =
           opcode == Opcodes.INVOKESPECIAL
               ? null
-              : replacements.findForCall(owner, name, descriptor, opcode == Opcodes.INVOKESTATIC);
+              : resolver.findForCall(owner, name, descriptor, opcode == Opcodes.INVOKESTATIC);
       if (replacement == null) {
         super.visitMethodInsn(opcode, owner, name, descriptor, isInterface);
       } else {
         invokeReplacement(name, replacement);
+        // An override may narrow the result's type.
+        Type resultType = Type.getReturnType(descriptor);
+        if (!resultType.equals(Type.getReturnType(replacement.descriptor()))) {
+          super.visitTypeInsn(Opcodes.CHECKCAST, resultType.getInternalName());
+        }
       }
     }
   }
@@ -53,14 +58,14 @@ final class CallRewriter extends MethodVisitor {
   }
 
   /** Whether a call of the method that {@code target} references is rewritten. */
-  static boolean isRewritten(Handle target, Replacements replacements) {
+  static boolean isRewritten(Handle target, CallResolver resolver) {
     String owner = target.getOwner();
     String name = target.getName();
     boolean isStatic = target.getTag() == Opcodes.H_INVOKESTATIC;
     return isCurrentDate(owner, name, target.getDesc())
         || (isStatic && isNow(owner, name))
         || (target.getTag() != Opcodes.H_INVOKESPECIAL
-            && replacements.findForCall(owner, name, target.getDesc(), isStatic) != null);
+            && resolver.findForCall(owner, name, target.getDesc(), isStatic) != null);
   }
 
   private static boolean isCurrentDate(String owner, String name, String descriptor) {

@@ -37,7 +37,15 @@ public final class CallSiteTransformer implements ClassFileTransformer {
     "io.github.resilience4j.retry."
   };
 
+  /** Libraries that sleep on the application's behalf. */
+  private static final String[] SLEEP_LIBRARIES = {
+    "com.google.common.util.concurrent.Uninterruptibles",
+    "org.apache.commons.lang3.ThreadUtils",
+    "org.apache.commons.io.ThreadUtils"
+  };
+
   private final Replacements replacements;
+  private final Replacements sleepReplacements = Replacements.createForSleeps();
   private final UnwatchedCounter unwatched;
 
   public CallSiteTransformer(UnwatchedCounter unwatched, boolean replay) {
@@ -56,26 +64,30 @@ public final class CallSiteTransformer implements ClassFileTransformer {
       return null;
     }
     String className = internalName.replace('/', '.');
-    if (CodeOwner.classifyName(className) != CodeOwner.APPLICATION
+    boolean sleepsOnly = CodeOwner.hasPrefix(className, SLEEP_LIBRARIES);
+    if (!sleepsOnly
+        && CodeOwner.classifyName(className) != CodeOwner.APPLICATION
         && !CodeOwner.hasPrefix(className, VALUE_LIBRARIES)) {
       return null;
     }
     try {
       ClassReader reader = new ClassReader(classFile);
-      if (!referencesReplacedMethod(reader)) {
+      CallResolver resolver =
+          new CallResolver(sleepsOnly ? sleepReplacements : replacements, loader);
+      if (!referencesReplacedMethod(reader, resolver)) {
         return null;
       }
       Weaver.checkAgentVisible(loader);
-      return ClassRewriter.rewriteClass(reader, replacements);
+      return ClassRewriter.rewriteClass(reader, resolver);
     } catch (ClassNotFoundException | RuntimeException failure) {
       unwatched.reportHookFailure("time-and-random", "cannot rewrite " + className);
       return null;
     }
   }
 
-  private boolean referencesReplacedMethod(ClassReader reader) {
+  private static boolean referencesReplacedMethod(ClassReader reader, CallResolver resolver) {
     for (MethodReference method : MethodReference.readAll(reader)) {
-      if (replacements.mayReplace(method.owner(), method.name())) {
+      if (resolver.mayReplace(method)) {
         return true;
       }
     }

@@ -17,18 +17,18 @@ import org.objectweb.asm.Type;
 final class ClassRewriter extends ClassVisitor {
   private static final String LINKER = Type.getInternalName(ReferenceLinker.class);
 
-  private final Replacements replacements;
+  private final CallResolver resolver;
   private final String owner;
 
-  private ClassRewriter(ClassReader reader, ClassWriter writer, Replacements replacements) {
+  private ClassRewriter(ClassReader reader, ClassWriter writer, CallResolver resolver) {
     super(Opcodes.ASM9, writer);
-    this.replacements = replacements;
+    this.resolver = resolver;
     owner = reader.getClassName();
   }
 
-  static byte[] rewriteClass(ClassReader reader, Replacements replacements) {
+  static byte[] rewriteClass(ClassReader reader, CallResolver resolver) {
     ClassWriter writer = new ClassWriter(reader, 0);
-    reader.accept(new ClassRewriter(reader, writer, replacements), 0);
+    reader.accept(new ClassRewriter(reader, writer, resolver), 0);
     return writer.toByteArray();
   }
 
@@ -43,8 +43,10 @@ final class ClassRewriter extends ClassVisitor {
     String stableName =
         name.startsWith("lambda$") ? name.substring(0, name.lastIndexOf('$')) : name;
     int callerHash = (int) Hashing.hashText(owner.replace('/', '.') + "." + stableName);
+    CallResolver methodResolver =
+        resolver.narrowToMethod(owner, name, descriptor, (access & Opcodes.ACC_BRIDGE) != 0);
     MethodVisitor output = super.visitMethod(access, name, descriptor, signature, exceptions);
-    return new MethodVisitor(api, new CallRewriter(output, replacements, callerHash)) {
+    return new MethodVisitor(api, new CallRewriter(output, methodResolver, callerHash)) {
       @Override
       public void visitInvokeDynamicInsn(
           String method, String factoryDescriptor, Handle bootstrap, Object... arguments) {
@@ -54,7 +56,7 @@ final class ClassRewriter extends ClassVisitor {
             && bootstrap.getName().equals("metafactory")
             && arguments.length == 3
             && arguments[1] instanceof Handle target
-            && CallRewriter.isRewritten(target, replacements)) {
+            && CallRewriter.isRewritten(target, methodResolver)) {
           linker =
               new Handle(
                   Opcodes.H_INVOKESTATIC, LINKER, "linkReference", bootstrap.getDesc(), false);

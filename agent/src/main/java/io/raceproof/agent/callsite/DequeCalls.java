@@ -101,7 +101,8 @@ public final class DequeCalls {
   public static <E> @Nullable E pollFirst(BlockingDeque<E> deque, long timeout, TimeUnit unit)
       throws InterruptedException {
     beginWait(deque);
-    return receiveElement(deque, deque.pollFirst(timeout, unit));
+    return receiveElement(
+        deque, TimedWaitCalls.runPoll(deque, timeout, () -> deque.pollFirst(timeout, unit)));
   }
 
   public static <E> @Nullable E pollLast(Deque<E> deque) {
@@ -112,7 +113,8 @@ public final class DequeCalls {
   public static <E> @Nullable E pollLast(BlockingDeque<E> deque, long timeout, TimeUnit unit)
       throws InterruptedException {
     beginWait(deque);
-    return receiveElement(deque, deque.pollLast(timeout, unit));
+    return receiveElement(
+        deque, TimedWaitCalls.runPoll(deque, timeout, () -> deque.pollLast(timeout, unit)));
   }
 
   public static <E> @Nullable E removeFirst(Deque<E> deque) {

@@ -72,7 +72,8 @@ public final class QueueCalls {
   public static <E> @Nullable E poll(BlockingQueue<E> queue, long timeout, TimeUnit unit)
       throws InterruptedException {
     beginWait(queue);
-    return receiveElement(queue, queue.poll(timeout, unit));
+    return receiveElement(
+        queue, TimedWaitCalls.runPoll(queue, timeout, () -> queue.poll(timeout, unit)));
   }
 
   public static void put(DelayQueue<Delayed> queue, Delayed element) throws InterruptedException {

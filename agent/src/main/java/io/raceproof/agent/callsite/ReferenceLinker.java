@@ -71,6 +71,7 @@ public final class ReferenceLinker {
         null);
     writeAdapter(
         writer,
+        new CallResolver(REPLACEMENTS, caller.lookupClass().getClassLoader()),
         adapterType.toMethodDescriptorString(),
         method,
         hasReceiver ? target.type().parameterType(0) : method.getDeclaringClass());
@@ -78,11 +79,15 @@ public final class ReferenceLinker {
   }
 
   private static void writeAdapter(
-      ClassWriter writer, String descriptor, MethodHandleInfo method, Class<?> owner) {
+      ClassWriter writer,
+      CallResolver resolver,
+      String descriptor,
+      MethodHandleInfo method,
+      Class<?> owner) {
     int access = Opcodes.ACC_STATIC | Opcodes.ACC_SYNTHETIC;
     MethodVisitor code =
         new CallRewriter(
-            writer.visitMethod(access, ADAPTER_NAME, descriptor, null, null), REPLACEMENTS, 0);
+            writer.visitMethod(access, ADAPTER_NAME, descriptor, null, null), resolver, 0);
     code.visitCode();
     if (method.getReferenceKind() == MethodHandleInfo.REF_newInvokeSpecial) {
       code.visitTypeInsn(Opcodes.NEW, Type.getInternalName(owner));

@@ -5,6 +5,7 @@ import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -38,8 +39,11 @@ final class Replacements {
       DEQUE_TYPES
           + " util/Queue util/AbstractQueue util/concurrent/BlockingQueue util/concurrent/ArrayBlockingQueue util/concurrent/LinkedBlockingQueue util/concurrent/PriorityBlockingQueue util/concurrent/SynchronousQueue util/concurrent/TransferQueue util/concurrent/LinkedTransferQueue util/concurrent/DelayQueue util/concurrent/ConcurrentLinkedQueue";
 
-  /** {@code receivers} holds the descriptors under which the holder's methods take a receiver. */
-  private record Rule(Class<?> holderClass, List<String> receivers, boolean takesCaller) {
+  /** An owner that has every rule of a queue. */
+  private static final String DEQUE_OWNER = "java/util/Deque";
+
+  /** {@code receivers} holds the types as which the holder's methods take a receiver. */
+  private record Rule(Class<?> holderClass, List<Class<?>> receivers, boolean takesCaller) {
     String getHolder() {
       return Type.getInternalName(holderClass);
     }
@@ -52,7 +56,17 @@ final class Replacements {
   /** Filled on demand, since reflection loads the types in all of a holder's signatures. */
   private final Map<Class<?>, Set<String>> methodsByHolder = new ConcurrentHashMap<>();
 
+  private Replacements() {
+    addRule(
+        WaitCalls.class,
+        "lang/Thread util/concurrent/TimeUnit util/concurrent/locks/LockSupport util/concurrent/CountDownLatch util/concurrent/CompletableFuture",
+        TimeUnit.class,
+        CountDownLatch.class,
+        CompletableFuture.class);
+  }
+
   Replacements(boolean replay) {
+    this();
     if (replay) {
       addRule(ProcessCalls.class, "lang/Thread", Thread.class);
       addRule(ProcessCalls.class, "lang/ProcessHandle", ProcessHandle.class);
@@ -66,12 +80,7 @@ final class Replacements {
         RandomCalls.class,
         "lang/Math lang/StrictMath util/UUID util/Random util/SplittableRandom util/random/RandomGenerator util/concurrent/ThreadLocalRandom security/SecureRandom",
         RandomGenerator.class);
-    addRule(
-        WaitCalls.class,
-        "lang/Thread util/concurrent/TimeUnit util/concurrent/locks/LockSupport util/concurrent/CountDownLatch util/concurrent/CompletableFuture",
-        TimeUnit.class,
-        CountDownLatch.class,
-        CompletableFuture.class);
+    addRule(TimedWaitCalls.class, "util/concurrent/TimeUnit", TimeUnit.class);
     addRule(TimedWaitCalls.class, "lang/Object", Object.class);
     addRule(TimedWaitCalls.class, "util/concurrent/CountDownLatch", CountDownLatch.class);
     addRule(TimedWaitCalls.class, "util/concurrent/Semaphore", Semaphore.class);
@@ -85,32 +94,73 @@ final class Replacements {
         TransferQueue.class);
     addRule(QueueBatchCalls.class, QUEUE_TYPES, Queue.class, BlockingQueue.class);
     addRule(DequeCalls.class, DEQUE_TYPES, Deque.class, BlockingDeque.class);
+    addRule(CollectionCalls.class, "util/Collection util/AbstractCollection", Collection.class);
+  }
+
+  /** Returns only the replacements of {@link WaitCalls}. */
+  static Replacements createForSleeps() {
+    return new Replacements();
+  }
+
+  boolean isQueueOperation(String name) {
+    return hasMethod(DEQUE_OWNER, name + "(");
   }
 
   /** Whether a class that references this method may have a call to rewrite. */
   boolean mayReplace(String owner, String name) {
-    for (Rule rule : rulesByOwner.getOrDefault(owner, List.of())) {
-      for (String method : getMethods(rule)) {
-        if (method.startsWith(name)) {
-          return true;
-        }
-      }
-    }
-    return (name.equals("now") && owner.startsWith("java/time/")) || owner.equals("java/util/Date");
+    return hasMethod(owner, name + "(")
+        || (name.equals("now") && owner.startsWith("java/time/"))
+        || owner.equals("java/util/Date");
   }
 
   @Nullable Replacement findForCall(
       String owner, String name, String descriptor, boolean isStatic) {
+    return findReplacement(owner, name, descriptor, isStatic, null);
+  }
+
+  @Nullable Replacement findForSubtype(QueueSubtype subtype, String name, String descriptor) {
+    return findReplacement(
+        DEQUE_OWNER, name, subtype.eraseDescriptor(name, descriptor), false, subtype);
+  }
+
+  private @Nullable Replacement findReplacement(
+      String owner,
+      String name,
+      String descriptor,
+      boolean isStatic,
+      @Nullable QueueSubtype subtype) {
     for (Rule rule : rulesByOwner.getOrDefault(owner, List.of())) {
       String suffix =
           rule.takesCaller ? descriptor.substring(1).replace(")", "I)") : descriptor.substring(1);
-      for (String receiver : isStatic ? List.of("") : rule.receivers) {
+      for (String receiver : isStatic ? List.of("") : listReceivers(rule, subtype)) {
         if (getMethods(rule).contains(name + "(" + receiver + suffix)) {
           return new Replacement(rule.getHolder(), "(" + receiver + suffix, rule.takesCaller);
         }
       }
     }
     return null;
+  }
+
+  /** A subtype may declare a method of a queue interface that it does not implement. */
+  private static List<String> listReceivers(Rule rule, @Nullable QueueSubtype subtype) {
+    List<String> descriptors = new ArrayList<>();
+    for (Class<?> receiver : rule.receivers) {
+      if (subtype == null || subtype.isSubtypeOf(receiver)) {
+        descriptors.add(Type.getDescriptor(receiver));
+      }
+    }
+    return descriptors;
+  }
+
+  private boolean hasMethod(String owner, String prefix) {
+    for (Rule rule : rulesByOwner.getOrDefault(owner, List.of())) {
+      for (String method : getMethods(rule)) {
+        if (method.startsWith(prefix)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private Set<String> getMethods(Rule rule) {
@@ -128,15 +178,11 @@ final class Replacements {
   }
 
   private void addRule(Class<?> holder, String owners, Class<?>... receiverTypes) {
-    List<String> receivers = new ArrayList<>();
-    for (Class<?> type : receiverTypes) {
-      receivers.add(Type.getDescriptor(type));
-    }
     boolean recordsValues = holder == TimeCalls.class || holder == RandomCalls.class;
     for (String owner : owners.split(" ", -1)) {
       rulesByOwner
           .computeIfAbsent("java/" + owner, unused -> new ArrayList<>())
-          .add(new Rule(holder, receivers, recordsValues));
+          .add(new Rule(holder, List.of(receiverTypes), recordsValues));
     }
   }
 }

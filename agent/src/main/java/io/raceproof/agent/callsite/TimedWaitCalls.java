@@ -6,10 +6,12 @@ import io.raceproof.agent.context.Joins;
 import io.raceproof.agent.context.Loops;
 import io.raceproof.agent.context.Tracer;
 import io.raceproof.agent.replay.TimedWaits;
+import java.util.Queue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces the timed waits with which a loop may pause in place of a sleep; see {@link
@@ -21,7 +23,7 @@ public final class TimedWaitCalls {
 
   private TimedWaitCalls() {}
 
-  private interface Wait<T> {
+  interface Wait<T extends @Nullable Object> {
     T run() throws InterruptedException;
   }
 
@@ -65,7 +67,23 @@ public final class TimedWaitCalls {
         });
   }
 
-  private static <T> T runWait(long timeout, Wait<T> wait) throws InterruptedException {
+  public static void timedWait(TimeUnit unit, Object monitor, long timeout)
+      throws InterruptedException {
+    if (timeout > 0) {
+      // The JDK rounds up too, since a wait of 0 ms has no timeout.
+      wait(monitor, Math.max(unit.toMillis(timeout), (unit.toNanos(timeout) - 1) / 1_000_000 + 1));
+    }
+  }
+
+  /** Only the JDK's queues are asked whether they are empty, since another one could notice. */
+  static <E> @Nullable E runPoll(Queue<E> queue, long timeout, Wait<@Nullable E> poll)
+      throws InterruptedException {
+    boolean mayWait = queue.getClass().getClassLoader() != null || queue.isEmpty();
+    return TimedWaitCalls.<@Nullable E>runWait(mayWait ? timeout : 0, poll);
+  }
+
+  private static <T extends @Nullable Object> T runWait(long timeout, Wait<T> wait)
+      throws InterruptedException {
     return timeout > 0 && isLoopPause() ? runOutsideTrace(wait) : wait.run();
   }
 
@@ -79,7 +97,8 @@ public final class TimedWaitCalls {
     }
   }
 
-  private static <T> T runOutsideTrace(Wait<T> wait) throws InterruptedException {
+  private static <T extends @Nullable Object> T runOutsideTrace(Wait<T> wait)
+      throws InterruptedException {
     try (Activation ignored = Tracer.activateWorker(null)) {
       TimedWaits.setLoopWaiting(true);
       return wait.run();

@@ -39,6 +39,12 @@ public final class Loops {
         : top.getTask() != null;
   }
 
+  /** Whether this thread runs a pass of code that no entry or scheduler has started. */
+  public static boolean isInsideImplicitJob() {
+    Iteration iteration = ThreadContext.peekTop().iteration;
+    return iteration != null && iteration.job() != null;
+  }
+
   /** Ends the iteration of the element that this thread drained last. */
   public static void beginDrain() {
     Activation top = ThreadContext.peekTop();

@@ -51,6 +51,14 @@ final class JdkInternals {
     }
   }
 
+  static @Nullable Object readObject(Class<?> owner, String fieldName, Object instance) {
+    try {
+      return findField(owner, fieldName).get(instance);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("cannot read " + owner.getName() + "." + fieldName, e);
+    }
+  }
+
   static void writeLong(Class<?> owner, String fieldName, Object instance, long value) {
     try {
       findField(owner, fieldName).setLong(instance, value);

@@ -1,10 +1,12 @@
 package io.raceproof.agent.replay;
 
+import io.raceproof.agent.context.JobFunction;
 import io.raceproof.agent.context.JobRunnable;
 import io.raceproof.agent.weave.Advice.After;
 import io.raceproof.agent.weave.Advice.Argument;
 import io.raceproof.agent.weave.Advice.Before;
 import io.raceproof.agent.weave.Advice.This;
+import io.raceproof.agent.weave.Advice.Thrown;
 import io.raceproof.protocol.gate.AgentMessage.TimerKind;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
@@ -35,6 +37,9 @@ final class SchedulerAdvice {
     long delayNanos;
 
     TimerKind kind = TimerKind.DELAYED_JOB;
+
+    /** The job that a delayed executor's task will submit. */
+    @Nullable String jobName;
   }
 
   private SchedulerAdvice() {}
@@ -72,14 +77,29 @@ final class SchedulerAdvice {
     endTimeout();
   }
 
+  @Before(type = FUTURE + "$DelayedExecutor", method = "execute")
+  static void beginDelayedSubmission(@Argument(0) Runnable command) {
+    String className = command.getClass().getName();
+    if ((className.equals(FUTURE + "$AsyncRun") || className.equals(FUTURE + "$AsyncSupply"))
+        && JdkInternals.readObject(command.getClass(), "fn", command) instanceof JobFunction job) {
+      SUBMISSION.get().jobName = job.name();
+    }
+  }
+
+  @After(type = FUTURE + "$DelayedExecutor", method = "execute")
+  static void endDelayedSubmission(@Thrown @Nullable Throwable failure) {
+    SUBMISSION.get().jobName = null;
+  }
+
   @Before(type = EXECUTOR, method = "triggerTime(J)")
   static void saveExecutorDelay(@Argument(0) long delayNanos) {
     SUBMISSION.get().delayNanos = delayNanos;
   }
 
   @After(type = POOL_TASK, method = "<init>(J")
-  static void savePoolDelay(@Argument(0) long delayNanos) {
+  static void savePoolDelay(@This Object task, @Argument(0) long delayNanos) {
     SUBMISSION.get().delayNanos = delayNanos;
+    registerSingleRun(task, SUBMISSION.get().jobName);
   }
 
   @After(type = EXECUTOR_TASK, method = "<init>(")
@@ -92,6 +112,15 @@ final class SchedulerAdvice {
               task,
               job.name(),
               periodNanos != 0 ? periodNanos : SpringTriggers.findPeriod(job.body()).toNanos());
+    } else {
+      registerSingleRun(
+          task, body instanceof JobFunction job ? job.name() : SUBMISSION.get().jobName);
+    }
+  }
+
+  private static void registerSingleRun(Object task, @Nullable String jobName) {
+    if (jobName != null) {
+      getDelayedTasks().registerJob(task, jobName, 0);
     }
   }
 

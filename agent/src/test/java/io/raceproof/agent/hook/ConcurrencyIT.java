@@ -84,6 +84,11 @@ class ConcurrencyIT {
         "deque-ends",
         "transfer",
         "add-all",
+        "queue-subclass",
+        "queue-override",
+        "queue-own-method",
+        "collection-add",
+        "collection-add-all",
         "drain",
         "take-then-drain",
         "get-timeout",
@@ -141,6 +146,15 @@ class ConcurrencyIT {
         "latch-loop",
         "semaphore-loop",
         "monitor-loop",
+        "poll-loop",
+        "deque-loop",
+        "guava-loop",
+        "time-unit-loop",
+        "callable-job",
+        "run-async-job",
+        "supply-async-job",
+        "resubmitted-job",
+        "guava-service",
         "condition-loop"
       })
   void eachJobRunIsItsOwnTrace(String job) throws Exception {
@@ -154,6 +168,17 @@ class ConcurrencyIT {
       assertThat(root.operation().protocol()).isEqualTo(Protocol.JOB);
       assertThat(root.operation().target()).startsWith(ConcurrencyApp.class.getName());
     }
+  }
+
+  @Test
+  void delayedCallableOfAJobStaysInItsTrace() {
+    assertThat(findJobMark("job-child").position().traceId())
+        .isEqualTo(findJobMark("job-parent").position().traceId());
+  }
+
+  @Test
+  void guavaServiceIsAJobNamedAfterItsClass() {
+    assertThat(findJobMark("guava-service").site().endpoint()).matches(".*ConcurrencyApp\\$\\d+");
   }
 
   @Test
@@ -175,6 +200,10 @@ class ConcurrencyIT {
                 .map(ConsumedValue::value)
                 .toList())
         .hasToString(exchange.response().body());
+  }
+
+  private Event findJobMark(String mark) {
+    return app.waitForEvent(event -> isHttpEvent(event, EventKind.CALL, "/mark/" + mark));
   }
 
   private List<Long> findJobTraceIds(String mark) {

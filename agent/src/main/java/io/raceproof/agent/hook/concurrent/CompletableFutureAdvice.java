@@ -22,8 +22,10 @@ final class CompletableFutureAdvice {
       type = FUTURE,
       method = {"asyncSupplyStage", "asyncRunStage"},
       replaceArgument = 1)
-  static Object wrapSource(@Argument(1) Object function) {
-    return Forked.wrapUnary(function);
+  static Object wrapSource(@Argument(0) Object executor, @Argument(1) Object function) {
+    return executor.getClass().getName().equals(FUTURE + "$DelayedExecutor")
+        ? ScheduledJobs.wrapDelayedFunction(function)
+        : Forked.wrapUnary(function);
   }
 
   @Before(

@@ -2,10 +2,12 @@ package io.raceproof.agent.hook.concurrent;
 
 import io.raceproof.agent.context.Activation;
 import io.raceproof.agent.context.Joins;
+import io.raceproof.agent.context.Loops;
 import io.raceproof.agent.context.Task;
 import io.raceproof.agent.context.Tracer;
 import io.raceproof.agent.site.CodeOwner;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ForkJoinTask;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -34,9 +36,19 @@ public class Forked {
 
   /** Forks the current task for {@code function}, unless that is a library's internal work. */
   static @Nullable Task forkFor(@Nullable Object function) {
-    return Tracer.mayFork() && function != null && findPropagated(function) != null
+    return Tracer.mayFork()
+            && function != null
+            && findPropagated(function) != null
+            && !isNextPass(function)
         ? Tracer.forkCurrentTask()
         : null;
+  }
+
+  /** An implicit job that submits itself again is a loop, each of whose passes is a trace. */
+  private static boolean isNextPass(Object function) {
+    return Loops.isInsideImplicitJob()
+        && !(function instanceof ForkJoinTask)
+        && ScheduledJobs.isRunning(function);
   }
 
   /** Returns the submitted object inside {@code function}, or null if it is a library's work. */

@@ -1,11 +1,13 @@
 package io.raceproof.agent.hook.concurrent;
 
+import io.raceproof.agent.context.JobFunction;
 import io.raceproof.agent.context.JobRunnable;
 import io.raceproof.agent.context.Task;
 import io.raceproof.agent.context.Tracer;
 import io.raceproof.agent.site.CodeOwner;
 import io.raceproof.agent.util.WeakIdentityMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.TimerTask;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -19,6 +21,10 @@ public final class ScheduledJobs {
   private static final Map<String, Integer> REGISTRATION_COUNTS = new ConcurrentHashMap<>();
 
   private static final WeakIdentityMap<TimerTask, String> TIMER_JOB_NAMES = new WeakIdentityMap<>();
+
+  private static final StackWalker WALKER =
+      StackWalker.getInstance(
+          Set.of(StackWalker.Option.RETAIN_CLASS_REFERENCE, StackWalker.Option.SHOW_HIDDEN_FRAMES));
 
   private ScheduledJobs() {}
 
@@ -44,6 +50,26 @@ public final class ScheduledJobs {
     return Forked.bind(body, task);
   }
 
+  /**
+   * As {@link #wrapDelayed}, for the function of a future. A job may wait for that future, so it
+   * forks every function but the one that it is running.
+   */
+  static Object wrapDelayedFunction(Object function) {
+    Object submitted = Forked.findPropagated(function);
+    String name = submitted == null || isInsideRequest() ? null : findClassName(submitted);
+    if (name == null) {
+      return Forked.wrapUnary(function);
+    }
+    Object forked = isRunning(function) ? function : Forked.wrapUnary(function);
+    return forked instanceof Forked ? forked : new JobFunction(name, function);
+  }
+
+  /** Whether the calling thread is inside a method of the class of {@code function}. */
+  static boolean isRunning(Object function) {
+    Class<?> type = Wrappers.unwrapFunction(function).getClass();
+    return WALKER.walk(frames -> frames.anyMatch(frame -> frame.getDeclaringClass() == type));
+  }
+
   static Runnable wrapJob(Runnable body, boolean periodic) {
     Object submitted = Wrappers.unwrapJob(body);
     if (!Forked.isPropagated(submitted.getClass())) {
@@ -66,12 +92,16 @@ public final class ScheduledJobs {
   }
 
   private static @Nullable String findName(Object body) {
-    Class<?> type = body.getClass();
-    if (type.getName().startsWith("org.springframework.scheduling.")) {
+    if (body.getClass().getName().startsWith("org.springframework.scheduling.")) {
       // Spring's wrappers end their description with the scheduled method's name.
       String description = body.toString();
       return description.substring(description.lastIndexOf(' ') + 1).split("@|\\$\\$", -1)[0];
     }
+    return findClassName(body);
+  }
+
+  private static @Nullable String findClassName(Object body) {
+    Class<?> type = body.getClass();
     if (CodeOwner.classify(type) != CodeOwner.APPLICATION) {
       return null;
     }

@@ -26,6 +26,15 @@ final class SchedulerAdvice {
     return ScheduledJobs.wrapDelayed(body, triggerNanos - System.nanoTime());
   }
 
+  @Before(
+      type = SCHEDULED_TASK,
+      method =
+          "<init>(Ljava/util/concurrent/ScheduledThreadPoolExecutor;Ljava/util/concurrent/Callable;",
+      replaceArgument = 1)
+  static Object wrapDelayedCallable(@Argument(1) Object body) {
+    return ScheduledJobs.wrapDelayedFunction(body);
+  }
+
   @Before(type = SCHEDULED_TASK, method = CONSTRUCTOR + "JJJ)", replaceArgument = 1)
   static Runnable wrapPeriodic(@Argument(1) Runnable body) {
     return ScheduledJobs.wrapJob(body, true);

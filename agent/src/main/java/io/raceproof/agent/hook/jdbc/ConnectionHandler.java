@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.stores.sql.model.SqlRequest;
 import io.raceproof.stores.sql.model.SqlTemplate;
-import java.util.Objects;
 import java.sql.Connection;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Intercepts a connection's statements and transaction boundaries. */
@@ -21,7 +21,11 @@ final class ConnectionHandler implements CallHandler {
   public @Nullable Object handleCall(DriverCall call) throws Throwable {
     Object argument = call.getArgument(0);
     return switch (call.getName()) {
-      case "createStatement", "prepareStatement", "prepareCall", "clientPrepareStatement", "serverPrepareStatement" -> {
+      case "createStatement",
+          "prepareStatement",
+          "prepareCall",
+          "clientPrepareStatement",
+          "serverPrepareStatement" -> {
         Object statement = requireNonNull(call.invokeDriver());
         if (call.isMadeByDriver()) {
           InterceptionAdvice.removeHandler(statement);

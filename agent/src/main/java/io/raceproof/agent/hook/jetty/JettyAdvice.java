@@ -5,20 +5,20 @@ import io.raceproof.agent.http.RequestHead;
 import io.raceproof.agent.http.ServerExchange;
 import io.raceproof.agent.http.ServerExchange.Dispatch;
 import io.raceproof.agent.util.Reflection;
+import io.raceproof.agent.util.WeakIdentityMap;
 import io.raceproof.agent.weave.Advice.After;
+import io.raceproof.agent.weave.Advice.Argument;
 import io.raceproof.agent.weave.Advice.Before;
 import io.raceproof.agent.weave.Advice.Field;
 import io.raceproof.agent.weave.Advice.State;
+import io.raceproof.agent.weave.Advice.This;
 import io.raceproof.agent.weave.Advice.Thrown;
 import java.util.Objects;
 import org.eclipse.jetty.http.HttpURI;
 import org.eclipse.jetty.server.HttpChannel;
+import org.eclipse.jetty.server.HttpStream;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
-import io.raceproof.agent.util.WeakIdentityMap;
-import io.raceproof.agent.weave.Advice.Argument;
-import org.eclipse.jetty.server.HttpStream;
-import io.raceproof.agent.weave.Advice.This;
 import org.jspecify.annotations.Nullable;
 
 /** Records the exchanges of Jetty 12, below all of its servlet environments. */

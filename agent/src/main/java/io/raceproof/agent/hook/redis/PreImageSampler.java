@@ -8,9 +8,9 @@ import io.raceproof.stores.redis.model.RedisCommand;
 import io.raceproof.stores.redis.model.RedisValue;
 import java.net.InetSocketAddress;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,8 +88,7 @@ final class PreImageSampler {
       return;
     }
     RETRY_SECONDS.put(endpoint.getAddress(), budget.second + REFUSAL_BACKOFF_SECONDS);
-    AgentRuntime.getBackend()
-        .countUnwatched("redis", "pre-image probe refused: " + code);
+    AgentRuntime.getBackend().countUnwatched("redis", "pre-image probe refused: " + code);
   }
 
   private record Budget(long second, Map<Long, Integer> countsBySite) {}

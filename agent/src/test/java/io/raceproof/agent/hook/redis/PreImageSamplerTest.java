@@ -21,7 +21,13 @@ class PreImageSamplerTest implements Backend {
   private static final RedisCommand WRITE = RedisCommand.of("SET", "stock", "1");
 
   @ParameterizedTest
-  @CsvSource({"CLUSTERDOWN, true", "LOADING, true", "TRYAGAIN, true", "BUSY, true", "NOPERM, false"})
+  @CsvSource({
+    "CLUSTERDOWN, true",
+    "LOADING, true",
+    "TRYAGAIN, true",
+    "BUSY, true",
+    "NOPERM, false"
+  })
   void onlyALastingRefusalStopsTheProbes(String code, boolean expectsProbe) {
     AgentRuntime.initialize(this, Redactor.DISABLED, SiteCapture.StackWeaver.NONE);
     RedisEndpoint endpoint = new RedisEndpoint(InetSocketAddress.createUnresolved(code, 6379), 0);

@@ -16,7 +16,9 @@ record ServerKey(Protocol protocol, String host, int port) {
       return of(StoreDrivers.getDriver(operation.protocol()).getAddress(operation));
     } catch (FormatException missingAddress) {
       throw new SandboxException(
-          "an operation on " + operation.target() + " lacks the store's address, which only the agent records",
+          "an operation on "
+              + operation.target()
+              + " lacks the store's address, which only the agent records",
           "attach the agent to each service of the race");
     }
   }

@@ -78,9 +78,16 @@ class RedisStoreTest {
     Operation operation = recorded.operation();
     Event emitted =
         recorded.withOperation(
-            new Operation(operation.protocol(), "redis://0123456789abcdef/0", operation.request(), operation.response(), operation.completion()));
+            new Operation(
+                operation.protocol(),
+                "redis://0123456789abcdef/0",
+                operation.request(),
+                operation.response(),
+                operation.completion()));
 
-    assertThatThrownBy(() -> stores.beginJob(List.of(new Trace(emitted.position().traceId(), List.of(emitted)))))
+    assertThatThrownBy(
+            () ->
+                stores.beginJob(List.of(new Trace(emitted.position().traceId(), List.of(emitted)))))
         .isInstanceOf(SandboxException.class)
         .hasMessageContaining("only the agent records");
   }
