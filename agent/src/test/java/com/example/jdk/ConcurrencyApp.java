@@ -396,10 +396,15 @@ public final class ConcurrencyApp {
 
   private void addReschedulingJobs() {
     scheduleRuns(
-        "callable-job", 2, run -> scheduler.schedule(() -> runAndReturn(run), 1, TimeUnit.MILLISECONDS));
+        "callable-job",
+        2,
+        run -> scheduler.schedule(() -> runAndReturn(run), 1, TimeUnit.MILLISECONDS));
     Executor delayed = CompletableFuture.delayedExecutor(1, TimeUnit.MILLISECONDS, pool);
     scheduleRuns("run-async-job", 2, run -> CompletableFuture.runAsync(run, delayed));
-    scheduleRuns("supply-async-job", 2, run -> CompletableFuture.supplyAsync(() -> runAndReturn(run), delayed));
+    scheduleRuns(
+        "supply-async-job",
+        2,
+        run -> CompletableFuture.supplyAsync(() -> runAndReturn(run), delayed));
     scheduleRuns("resubmitted-job", 2, pool::execute);
     scheduler.schedule(
         () -> {

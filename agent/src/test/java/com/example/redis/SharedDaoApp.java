@@ -8,6 +8,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
 import redis.clients.jedis.Jedis;
 
 /**
@@ -65,6 +66,11 @@ public final class SharedDaoApp {
             new DecoratedDao(dao),
             "recovering",
             new RecoveringDao(dao),
+            "slow",
+            key -> {
+              LockSupport.parkNanos(2_000_000);
+              return dao.readValue(key);
+            },
             "lambda",
             key -> dao.readValue(key.strip()));
   }

@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -173,16 +172,17 @@ public final class SiteCapture {
     return outermost.className() + "." + outermost.methodName();
   }
 
-  /** Returns up to {@code maxCount} of the current task's application frames, innermost first. */
-  private static List<CodeFrame> resolveFrames(int maxCount, boolean includesProxy) {
-    return StackWalker.getInstance()
-        .walk(
-            stack ->
-                collectFrames(stack.limit(MAX_STACK_DEPTH).iterator(), maxCount, includesProxy));
+  /**
+   * Returns up to {@code maxCount} of the current task's application frames, innermost first. Those
+   * of a call path, for which {@code forSite} is false, include no proxy.
+   */
+  private static List<CodeFrame> resolveFrames(int maxCount, boolean forSite) {
+    return FrameResolver.WALKER.walk(
+        stack -> collectFrames(stack.limit(MAX_STACK_DEPTH).iterator(), maxCount, forSite));
   }
 
   private static List<CodeFrame> collectFrames(
-      Iterator<StackWalker.StackFrame> stack, int maxCount, boolean includesProxy) {
+      Iterator<StackWalker.StackFrame> stack, int maxCount, boolean forSite) {
     List<CodeFrame> frames = new ArrayList<>();
     while (frames.size() < maxCount && stack.hasNext()) {
       StackWalker.StackFrame frame = stack.next();
@@ -190,14 +190,9 @@ public final class SiteCapture {
         break;
       }
       if (CodeOwner.isStableApplicationClass(frame.getClassName())) {
-        String fileName = Objects.requireNonNullElse(frame.getFileName(), "");
-        frames.add(
-            new CodeFrame(
-                frame.getClassName(),
-                frame.getMethodName(),
-                fileName,
-                Math.max(0, frame.getLineNumber())));
-      } else if (includesProxy && frames.isEmpty()) {
+        // A call path is resolved once for each stack, before its methods are woven.
+        frames.add(forSite ? FrameResolver.resolveFrame(frame) : FrameResolver.saveFrame(frame));
+      } else if (forSite && frames.isEmpty()) {
         addProxiedMethod(frame, frames);
       }
     }

@@ -33,19 +33,38 @@ class CallPathIT {
     }
   }
 
+  @Test
+  void methodKeepsItsSiteWhileItsClassIsRetransformed() throws Exception {
+    try (RedisProcess redis = new RedisProcess(directory);
+        HttpApp app = startApp(redis, true)) {
+      app.waitForEvent(app.post("/read", "slow 3000"), EventKind.ENTRY, "/read");
+      app.getJvm().waitForLine("redefined name=" + SharedDaoApp.class.getName());
+
+      assertThat(
+              app.getJvm().getEvents().stream()
+                  .filter(event -> event.kind() == EventKind.COMMAND)
+                  .map(Event::site)
+                  .distinct())
+          .hasSize(1);
+    }
+  }
+
+  private static HttpApp startApp(RedisProcess redis, boolean callPaths) throws Exception {
+    return new HttpApp(
+        new InstrumentedJvm(
+            List.of(
+                "-Draceproof.call.paths=" + callPaths,
+                "-Xlog:redefine+class+load::none",
+                "-cp",
+                System.getProperty("java.class.path"),
+                SharedDaoApp.class.getName(),
+                redis.getUri())));
+  }
+
   /** The rare callers run for the first time when the frequent ones' sites are predicted. */
   private static Map<String, Set<Site>> recordSitesByKey(RedisProcess redis, boolean callPaths)
       throws Exception {
-    try (HttpApp app =
-        new HttpApp(
-            new InstrumentedJvm(
-                List.of(
-                    "-Draceproof.call.paths=" + callPaths,
-                    "-Xlog:redefine+class+load::none",
-                    "-cp",
-                    System.getProperty("java.class.path"),
-                    SharedDaoApp.class.getName(),
-                    redis.getUri())))) {
+    try (HttpApp app = startApp(redis, callPaths)) {
       app.post("/read", "direct 1100");
       app.post("/read", "recovering 1100");
       if (callPaths) {
