@@ -26,6 +26,7 @@ import io.raceproof.oracle.harm.SplitClaims;
 import io.raceproof.oracle.harm.SupersededRecords;
 import io.raceproof.oracle.harm.SurplusAmounts;
 import io.raceproof.oracle.harm.TimedLimits;
+import io.raceproof.oracle.harm.ToleratedRaces;
 import io.raceproof.oracle.harm.Violation;
 import io.raceproof.oracle.harm.WriteCycles;
 import io.raceproof.oracle.outcome.Cell;
@@ -391,6 +392,13 @@ public final class HarmOracle {
               + Phrases.describeSite(job.get())
               + " may repair that, and one run of it in the sandbox did not show whether it does",
           Remedies.declareCell(comparison, found.cells().get(0)));
+    }
+    Optional<Judgment.Undecided> tolerance =
+        business || found.kind() == Violation.Kind.BROKEN_INVARIANT
+            ? Optional.empty()
+            : new ToleratedRaces(comparison, found).findDoubt(assessment.isPresent());
+    if (tolerance.isPresent()) {
+      return tolerance.get();
     }
     harmedCells.put(comparison.getSuspect().getSubject(), found.cells());
     return new Attribution(comparison, found, assessment.orElse(Assessment.LOW)).createJudgment();

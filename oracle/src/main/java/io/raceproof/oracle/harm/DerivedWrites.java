@@ -23,8 +23,6 @@ import java.util.stream.Stream;
 
 /** Finds a write that is missing or wrong because its actor decided by a stale read. */
 public record DerivedWrites(Comparison comparison) {
-  private static final int LATER_REQUEST_COUNT = 6;
-
   public Optional<Violation> findViolation() {
     return comparison.streamActors().noneMatch(comparison.getGraph()::hasStaleRead)
         ? Optional.empty()
@@ -39,7 +37,7 @@ public record DerivedWrites(Comparison comparison) {
   }
 
   public Optional<Violation> findDuplicateAllocation() {
-    return findCells(this::isExclusiveValue)
+    return findCells(new SharedValues(comparison)::holdsExclusiveValue)
         .filter(
             violation ->
                 violation.edges().stream()
@@ -126,7 +124,7 @@ public record DerivedWrites(Comparison comparison) {
    * A branch that replaces a note of its own, such as "still waiting", omits no work that the other
    * actor did first.
    */
-  private boolean omitsWork(Observation serial, int actor) {
+  boolean omitsWork(Observation serial, int actor) {
     return serial.getBehavior(actor).listOmittedActions(comparison.getSoloBehavior(actor)).stream()
         .anyMatch(action -> comparison.readsTargetOf(action, serial, actor));
   }
@@ -159,64 +157,6 @@ public record DerivedWrites(Comparison comparison) {
                             .streamFullRuns()
                             .anyMatch(serial -> omitsWork(serial, write.getActor())))
         && new Probes(comparison).findObserver(cell, reference).isPresent();
-  }
-
-  /**
-   * An actor stores and returns the same value as another, although they differ in a serial order,
-   * and no later request gets that value.
-   */
-  private boolean isExclusiveValue(Cell cell) {
-    Observation suspect = comparison.getSuspect();
-    for (int actor : comparison.listActors()) {
-      for (Observation serial : comparison.listFullRuns()) {
-        int other = (actor + 1) % comparison.listActors().size();
-        Behavior actual = suspect.getBehavior(actor);
-        for (String name : actual.listAnswerDifferences(serial.getBehavior(actor))) {
-          String value = actual.answer().getOrDefault(name, "");
-          Set<String> words = Tokens.collectWords(value);
-          words.removeAll(
-              Tokens.collectWords(serial.getBehavior(actor).answer().getOrDefault(name, "")));
-          if (!words.isEmpty()
-              && !actual.hasSafeMethod()
-              && !omitsWork(serial, actor)
-              && (cell.element() != null
-                  || comparison.getSoloRun(other).agreesOn(cell, comparison.getSeed()))
-              && value.equals(suspect.getBehavior(other).answer().get(name))
-              && suspect.isWrittenBy(cell, actor)
-              && !suspect.agreesOn(cell, serial)
-              && suspect.collectWords(cell).containsAll(words)
-              && isNeverRepeated(serial, actor, name, value)) {
-            return true;
-          }
-        }
-      }
-    }
-    return false;
-  }
-
-  private boolean isNeverRepeated(Observation serial, int actor, String name, String value) {
-    Event root = serial.getBehavior(actor).findRoot().orElseThrow();
-    Set<String> ownWords = comparison.getInputs().collectOwnWords(actor);
-    Experiment experiment = serial.toExperiment();
-    for (int count = 1; count <= LATER_REQUEST_COUNT; count++) {
-      int offset = count;
-      experiment =
-          experiment.withProbe(
-              new Probe(
-                  root.position().traceId(),
-                  Inputs.listIds(root).stream()
-                      .distinct()
-                      .filter(id -> Tokens.streamWords(id).anyMatch(ownWords::contains))
-                      .collect(Collectors.toMap(id -> id, id -> Inputs.alterId(id, offset)))));
-      if (comparison
-          .getObserver()
-          .observeRaw(experiment)
-          .filter(later -> !value.equals(later.getBehavior(0).answer().get(name)))
-          .isEmpty()) {
-        return false;
-      }
-    }
-    return true;
   }
 
   private boolean haveEqualReferences(Cell cell) {

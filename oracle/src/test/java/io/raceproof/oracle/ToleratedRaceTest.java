@@ -1,0 +1,174 @@
+package io.raceproof.oracle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raceproof.protocol.config.Declarations;
+import io.raceproof.protocol.config.Dependency;
+import io.raceproof.protocol.config.Glob;
+import io.raceproof.protocol.config.ResourceDeclaration;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each test has a design that tolerates its race, and the bugs that differ least from it. */
+class ToleratedRaceTest {
+  @ParameterizedTest
+  @CsvSource({"capped, false", "proportional, true", "threshold, true"})
+  void exceededLimitIsDoubtedIfAnEffectIsCappedAtIt(String billing, boolean reported) {
+    ModelLaboratory laboratory =
+        createLaboratory(
+            Map.of("views:c7", "999"),
+            (client, user) -> {
+              if (client.getNumber("views:c7") >= 1000) {
+                return "default";
+              }
+              client.increment("views:c7", 1);
+              return "sponsored";
+            });
+    setReader(
+        laboratory,
+        "views:c7",
+        client -> {
+          long count = client.getNumber("views:c7");
+          if (count >= 1000 || !billing.equals("threshold")) {
+            long billed = billing.equals("proportional") ? count : Math.min(count, 1000);
+            client.post("/charges", "{\"amount\":" + 2 * billed + "}", "");
+          }
+          return "ok";
+        });
+
+    assertVerdict(laboratory, List.of(), reported);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"merge, false", "chargeEach, true", "keep, true"})
+  void duplicateIsDoubtedIfALaterStepMergesIt(String release, boolean reported) {
+    ModelLaboratory laboratory =
+        createLaboratory(
+            Map.of(),
+            (client, user) -> {
+              if (client.get("drafts:c7") != null) {
+                return "already submitted";
+              }
+              client.append("drafts:c7", "draft");
+              return "accepted";
+            });
+    setReader(
+        laboratory,
+        "drafts:c7",
+        client -> {
+          String drafts = client.get("drafts:c7");
+          if (drafts == null) {
+            return "no draft";
+          }
+          int count = release.equals("chargeEach") ? drafts.split(",", -1).length : 1;
+          client.post("/charges", "{\"amount\":" + 3600 * count + "}", "");
+          if (!release.equals("keep")) {
+            client.delete("drafts:c7");
+          }
+          return "ok";
+        });
+
+    assertVerdict(laboratory, List.of(), reported);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void silentDuplicateThatAPageListsNeedsADeclaration(boolean declared) {
+    ModelLaboratory laboratory =
+        createLaboratory(
+            Map.of(),
+            (client, user) -> {
+              if (client.get("alerts:c7") == null) {
+                client.append("alerts:c7", "down");
+              }
+              return "ok";
+            });
+    laboratory.setPage("alerts:c7", client -> String.valueOf(client.get("alerts:c7")));
+    ResourceDeclaration business =
+        new ResourceDeclaration(new Glob("alerts:*"), ResourceDeclaration.Kind.BUSINESS);
+
+    assertVerdict(laboratory, declared ? List.of(business) : List.of(), declared);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, false", "3, false", "1000, true"})
+  void sharedChoiceIsDoubtedIfLaterRequestsGetItInTurn(int deskCount, boolean reported) {
+    ModelLaboratory laboratory =
+        createLaboratory(
+            Map.of(),
+            (client, user) -> {
+              String cases = client.get("cases:c7");
+              int count = cases == null ? 0 : cases.split(",", -1).length;
+              String desk = "desk" + (count % deskCount);
+              client.append("cases:c7", desk);
+              return "{\"desk\":\"" + desk + "\"}";
+            });
+    setReader(
+        laboratory,
+        "cases:c7",
+        client -> {
+          if (String.valueOf(client.get("cases:c7")).contains("desk1")) {
+            client.post("/charges", "{\"amount\":900}", "");
+          }
+          return "ok";
+        });
+
+    assertVerdict(laboratory, List.of(), reported);
+  }
+
+  private static ModelLaboratory createLaboratory(
+      Map<String, String> seed, BiFunction<ModelClient, String, String> handler) {
+    return new ModelLaboratory(
+        seed,
+        Stream.of("u17", "u28")
+            .map(
+                user ->
+                    new ModelScenario.Request(
+                        "/submit?account=c7&user=" + user, client -> handler.apply(client, user)))
+            .toList(),
+        false);
+  }
+
+  private static void setReader(
+      ModelLaboratory laboratory, String key, Function<ModelClient, String> handler) {
+    laboratory.setReaders(key, List.of(handler));
+  }
+
+  /** A race that is not {@code reported} must name the declaration that decides it. */
+  private static void assertVerdict(
+      ModelLaboratory laboratory, List<ResourceDeclaration> resources, boolean reported) {
+    Dependency charges =
+        new Dependency(
+            new Glob("POST"),
+            new Glob("*/charges"),
+            Dependency.Kind.EFFECT,
+            Dependency.IdempotencyKey.DEFAULT,
+            true);
+    HarmOracle oracle =
+        new HarmOracle(
+            laboratory.createTrial(false),
+            new Declarations(List.of(charges), resources, List.of(), Duration.ofSeconds(60)),
+            laboratory);
+
+    List<Judgment> judgments =
+        laboratory.listInterleavings(List.of()).stream().map(oracle::judgeRun).toList();
+
+    assertThat(judgments.stream().anyMatch(Judgment.Harmful.class::isInstance))
+        .as("%s", judgments)
+        .isEqualTo(reported);
+    if (!reported) {
+      assertThat(judgments)
+          .anyMatch(
+              judgment ->
+                  judgment instanceof Judgment.Undecided doubt
+                      && doubt.remedy().contains("kind: business"));
+    }
+  }
+}
