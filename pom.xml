@@ -23,6 +23,7 @@
     <module>agent</module>
     <module>analysis</module>
     <module>collector</module>
+    <module>invariant</module>
     <module>oracle</module>
     <module>checker</module>
     <module>sandbox</module>
@@ -92,6 +93,11 @@
       <dependency>
         <groupId>io.raceproof</groupId>
         <artifactId>raceproof-oracle</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.raceproof</groupId>
+        <artifactId>raceproof-invariant</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

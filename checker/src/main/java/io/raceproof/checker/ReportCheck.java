@@ -108,18 +108,11 @@ record ReportCheck(Production production, Certificate certificate, Proof proof) 
       return false;
     }
     return switch (harm) {
-      case ORDER_VIOLATION -> hasInvariant() || isIssueOrderRecorded();
-      case INVARIANT_VIOLATION -> hasInvariant();
+      case ORDER_VIOLATION -> new InvariantCheck(certificate).hasReversedValue() || isIssueOrderRecorded();
+      case INVARIANT_VIOLATION -> new InvariantCheck(certificate).hasBrokenInvariant();
       case DUPLICATE_EFFECT -> streamNamedCalls().count() > 1;
       case LOST_UPDATE, DIVERGED_COPY, STALE_CHECK -> haveOverlappingActors();
     };
-  }
-
-  private boolean hasInvariant() {
-    return certificate.declarations().invariants().stream()
-        .anyMatch(
-            invariant ->
-                proof.diagnosis().resources().stream().anyMatch(invariant.keys()::matches));
   }
 
   /**

@@ -23,6 +23,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import io.raceproof.protocol.config.Invariant;
+import io.raceproof.protocol.finding.Certificate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -298,6 +300,36 @@ class ProofCheckerTest {
     EditableBundle bundle = new EditableBundle("monotonic-invariant");
     bundle.getArray("declarations/invariants").removeAll();
     bundle.assertRejected(REPORT, "the steps show no order_violation");
+  }
+
+  @Test
+  void rejectsReversalThatTheInvariantPermits() {
+    EditableBundle bundle = new EditableBundle("monotonic-invariant");
+    bundle.getObject("declarations/invariants/0").put("expression", "size(previous) > 0");
+    bundle.assertRejected(REPORT, "the steps show no order_violation");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"value != 'SUSPECT', true", "size(value) > 0, false", "size(value) < 0, false", "value.absent == 1, false"})
+  void acceptsOnlyAnInvariantThatJustTheSuspectRunBreaks(String expression, boolean accepted) {
+    Certificate certificate = lostUpdate.getCertificate();
+    String key = certificate.differences().get(0).name();
+    String suspectValue =
+        certificate.suspect().finalState().entries().stream()
+            .filter(entry -> entry.key().key().equals(key))
+            .map(entry -> entry.value().elements().get(0).value().toUtf8())
+            .findFirst()
+            .orElseThrow();
+    lostUpdate.getObject("/proof/diagnosis").put("harm", "invariant_violation");
+    lostUpdate
+        .getArray("declarations/invariants")
+        .addPOJO(new Invariant("declared", new Glob(key), expression.replace("SUSPECT", suspectValue)));
+
+    if (accepted) {
+      lostUpdate.assertAccepted();
+    } else {
+      lostUpdate.assertRejected(REPORT, "the steps show no invariant_violation");
+    }
   }
 
   @Test

@@ -16,7 +16,7 @@ import io.raceproof.oracle.harm.Compensations;
 import io.raceproof.oracle.harm.DerivedWrites;
 import io.raceproof.oracle.harm.DoubleWins;
 import io.raceproof.oracle.harm.Effects;
-import io.raceproof.oracle.harm.InvariantEvaluator;
+import io.raceproof.invariant.InvariantEvaluator;
 import io.raceproof.oracle.harm.Invariants;
 import io.raceproof.oracle.harm.LostWrites;
 import io.raceproof.oracle.harm.Refusal;

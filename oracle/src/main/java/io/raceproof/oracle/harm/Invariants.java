@@ -1,6 +1,7 @@
 package io.raceproof.oracle.harm;
 
 import dev.cel.runtime.CelEvaluationException;
+import io.raceproof.invariant.InvariantEvaluator;
 import io.raceproof.oracle.anomaly.Comparison;
 import io.raceproof.oracle.anomaly.DependencyGraph;
 import io.raceproof.oracle.anomaly.Edge;

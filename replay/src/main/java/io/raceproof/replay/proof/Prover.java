@@ -1,6 +1,6 @@
 package io.raceproof.replay.proof;
 
-import io.raceproof.oracle.harm.InvariantEvaluator;
+import io.raceproof.invariant.InvariantEvaluator;
 import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.finding.Bundle;

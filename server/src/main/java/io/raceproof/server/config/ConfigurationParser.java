@@ -1,6 +1,6 @@
 package io.raceproof.server.config;
 
-import io.raceproof.oracle.harm.InvariantEvaluator;
+import io.raceproof.invariant.InvariantEvaluator;
 import io.raceproof.protocol.config.Configuration;
 import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.config.Dependency;

@@ -1,4 +1,4 @@
-package io.raceproof.oracle.harm;
+package io.raceproof.invariant;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -96,15 +96,15 @@ public final class InvariantEvaluator {
                             each.keys().matches(access.resource().key()) && of(each).monotonic));
   }
 
-  boolean usesPrevious() {
+  public boolean usesPrevious() {
     return monotonic;
   }
 
-  Invariant invariant() {
+  public Invariant invariant() {
     return invariant;
   }
 
-  boolean holdsFor(StoreState.Entry entry, StoredValue previous, List<StoredValue> values)
+  public boolean holdsFor(StoreState.Entry entry, StoredValue previous, List<StoredValue> values)
       throws CelEvaluationException {
     return program
         .eval(

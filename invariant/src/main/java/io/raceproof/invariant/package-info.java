@@ -1,0 +1,2 @@
+/** Evaluates declared invariants on a store's state. */
+package io.raceproof.invariant;
