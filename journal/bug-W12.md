@@ -3,8 +3,8 @@
 - **Found by** the author of the seeding as a risk, and reproduced by the tester of false reports, both models.
 - **How it showed.** The loser of a compare-and-set read a policy column and retried if it held `retry`. No sample was `retry`, so the run was reported as a lost update.
 - **Cause.** Equal runs with two other values do not show that the code compares the value with nothing.
-- **Fix.** A SQL query that no actor sent in production, and that selects only unknown values, is cleared only if the samples show that the run stores a copy of each. Otherwise the code compared the value, and the run is `inconclusive`.
+- **Fix.** A SQL query that no actor sent in production, and that selects only unknown values, is cleared only if the samples show that the run stores, sends or returns a copy of each. So is a read of an unknown Redis value. Otherwise the code compared the value, and the run is `inconclusive`.
 - **Failed attempt.** Doubting every such query lost the race of `SeedVerdictIT`'s `copy`, whose unrecorded path only copies an address. Exempting every query that any recorded trace had sent let the false report return, because another account's conflict had sent it.
-- **Still open.** An unknown column of a row that is loaded whole, and an unknown Redis value, are still sampled. Doubting those would leave races in most mapped entities undecided.
-- **Cost.** A race whose unrecorded path only returns such a value is `inconclusive` until a recording or the dump shows it.
-- **Test.** `ConstraintContract.unrecordedQueryOfOnlyUnknownValuesRequiresACopy`, and the case `policy`.
+- **Still open.** An unknown column of a row that is loaded whole, and a value that is both copied and compared, are still only sampled. Doubting those would leave races in most mapped entities undecided.
+- **Cost.** A race whose unrecorded path reads such a value and ignores or only logs it is `inconclusive` until a recording or the dump shows it.
+- **Test.** `ConstraintContract.unrecordedQueryOfOnlyUnknownValuesRequiresACopy`, `RedisStoreTest`, and the cases `policy` and `redispolicy`.

@@ -11,6 +11,7 @@ import io.raceproof.protocol.http.RecordedResponse;
 import io.raceproof.protocol.run.Run;
 import io.raceproof.protocol.run.RunStep;
 import io.raceproof.protocol.run.StoreState;
+import io.raceproof.replay.plan.Events;
 import io.raceproof.stores.api.Placeholder;
 import io.raceproof.stores.api.ServerDriver;
 import io.raceproof.stores.api.StoreDrivers;
@@ -94,7 +95,7 @@ public final class PlaceholderExperiment {
       return;
     }
     if (placeholders.stream()
-        .anyMatch(each -> each.copyRequired() && !isStored(each, original, variants))) {
+        .anyMatch(each -> each.copyRequired() && !isCopied(each, original, variants))) {
       return;
     }
     Set<String> copies = new HashSet<>(Set.of("null"));
@@ -119,20 +120,20 @@ public final class PlaceholderExperiment {
                         && countNumbers(subtractTokens(actual, stable)) <= countNumbers(noise)));
   }
 
-  /** Whether one of {@code variants} writes its alternative for {@code placeholder} to a store. */
-  private static boolean isStored(Placeholder placeholder, Run original, List<Run> variants) {
+  /** Whether one of {@code variants} stores, sends or returns its value of {@code placeholder}. */
+  private static boolean isCopied(Placeholder placeholder, Run original, List<Run> variants) {
     List<String> alternatives =
         placeholder.alternatives().stream().flatMap(PlaceholderExperiment::splitTokens).toList();
-    List<String> originalTokens = listWrittenTokens(original);
+    List<String> originalTokens = listSentTokens(original);
     return variants.stream()
-        .flatMap(variant -> subtractTokens(listWrittenTokens(variant), originalTokens).stream())
+        .flatMap(variant -> subtractTokens(listSentTokens(variant), originalTokens).stream())
         .anyMatch(alternatives::contains);
   }
 
-  private static List<String> listWrittenTokens(Run run) {
+  private static List<String> listSentTokens(Run run) {
     return run.steps().stream()
         .map(RunStep::event)
-        .filter(event -> event.accesses().stream().anyMatch(access -> access.type().isWrite()))
+        .filter(event -> event.kind() != EventKind.COMMAND || Events.isWrite(event))
         .map(PlaceholderExperiment::describeOutput)
         .flatMap(PlaceholderExperiment::splitTokens)
         .toList();

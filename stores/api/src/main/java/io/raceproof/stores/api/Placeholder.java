@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  *
  * @param cell a snapshot's key, with a field or column unless it is a scalar
  * @param alternatives other values that the cell may have held, best first
- * @param copyRequired whether the code asked for just this value. Unless a run stores a copy, the
+ * @param copyRequired whether the code asked for just this value. Unless a run outputs a copy, the
  *     code compared it, possibly with a constant that is not among the alternatives.
  */
 public record Placeholder(Resource cell, List<String> alternatives, boolean copyRequired) {

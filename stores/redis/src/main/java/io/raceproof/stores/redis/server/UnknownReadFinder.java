@@ -178,7 +178,8 @@ final class UnknownReadFinder {
         placeholders.add(
             new Placeholder(
                 new Resource(resource.store(), resource.key(), field == null ? "" : field.toUtf8()),
-                Placeholders.ALTERNATIVES));
+                Placeholders.ALTERNATIVES,
+/* copyRequired= */ true));
       }
     }
     return placeholders;

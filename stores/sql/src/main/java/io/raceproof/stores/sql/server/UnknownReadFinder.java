@@ -373,7 +373,7 @@ final class UnknownReadFinder {
 
   /**
    * Whether no actor sent {@code query} in production, and it selects nothing but unknown {@code
-   * cells}. The code then asks for just those values, so it compares those that it does not store.
+   * cells}. The code then asks for just those values, so it compares those that it does not copy.
    */
   private boolean readsOnlyUnknownValues(
       BoundStatement query, BoundScan scan, List<RowKnowledge.UnknownCell> cells) {
