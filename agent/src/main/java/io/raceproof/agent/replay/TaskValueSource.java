@@ -28,9 +28,6 @@ final class TaskValueSource {
   /** It gains this much more with each reading, which changes measured durations. */
   private static final long PERTURBED_TICK_NANOS = 1_111_111;
 
-  /** The bits that hold neither a UUID's version nor its variant, in either half. */
-  private static final long UUID_RANDOM_BITS = 0x3FFF_FFFF_FFFF_0FFFL;
-
   private final long seed;
   private final Perturbation perturbation;
   private final Map<Caller, Deque<Long>> recordedValues = new HashMap<>();
@@ -67,7 +64,7 @@ final class TaskValueSource {
       case EPOCH_NANOS, MONOTONIC_NANOS ->
           value + PERTURBED_OFFSET_NANOS + PERTURBED_TICK_NANOS * readingCount++;
       case RANDOM_BITS -> perturbation == Perturbation.ALL ? ~value : value;
-      case UUID_BITS -> perturbation == Perturbation.ALL ? value ^ UUID_RANDOM_BITS : value;
+      case UUID_BITS -> perturbation == Perturbation.ALL ? value ^ ConsumedValue.UUID_RANDOM_BITS : value;
     };
   }
 

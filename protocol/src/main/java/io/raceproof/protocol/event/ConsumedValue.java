@@ -13,6 +13,9 @@ import java.util.List;
  *     rebuild
  */
 public record ConsumedValue(Source source, int callerHash, long value) {
+  /** The bits that hold neither a UUID's version nor its variant, in either half. */
+  public static final long UUID_RANDOM_BITS = 0x3FFF_FFFF_FFFF_0FFFL;
+
   public static Bytes encodeAll(List<ConsumedValue> values) {
     ByteWriter writer = new ByteWriter(16 * values.size());
     for (ConsumedValue value : values) {

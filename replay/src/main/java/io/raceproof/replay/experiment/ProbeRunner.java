@@ -32,6 +32,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import io.raceproof.protocol.codec.Hashing;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -155,7 +157,7 @@ final class ProbeRunner {
                             .map(
                                 event ->
                                     trace.traceId() == probe.traceId()
-                                        ? shiftClocks(event, probe.delay(), reader)
+                                        ? replaceValues(event, probe, reader)
                                         : event)
                             .map(
                                 event ->
@@ -191,8 +193,19 @@ final class ProbeRunner {
                         || !readersById.containsKey(trace.traceId())));
   }
 
+  /**
+   * Returns the bits to invert in the UUIDs that {@code probe} draws. An actor's request with other
+   * arguments is a new request, whose records must not collide with the actor's.
+   */
+  static long computeUuidMask(Probe probe, boolean reader) {
+    return reader || probe.substitutions().isEmpty()
+        ? 0
+        : Hashing.hashText(new TreeMap<>(probe.substitutions()).toString()) & ConsumedValue.UUID_RANDOM_BITS;
+  }
+
   /** A reader's example may be days old, so it is first moved to the time of the actors. */
-  private Event shiftClocks(Event event, Duration delay, boolean reader) {
+  private Event replaceValues(Event event, Probe probe, boolean reader) {
+    Duration delay = probe.delay();
     Position old = event.position();
     long endMicros =
         context.plan().eventsByActor().stream()
@@ -215,7 +228,8 @@ final class ProbeRunner {
                                 value.source(),
                                 value.callerHash(),
                                 value.value() + TimeUnit.MICROSECONDS.toNanos(micros));
-                        case RANDOM_BITS, UUID_BITS -> value;
+                        case UUID_BITS -> new ConsumedValue(value.source(), value.callerHash(), value.value() ^ computeUuidMask(probe, reader));
+ case RANDOM_BITS -> value;
                       })
               .toList();
       operation =

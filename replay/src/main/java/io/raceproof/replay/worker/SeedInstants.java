@@ -8,6 +8,8 @@ import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.OperationQuery;
 import io.raceproof.replay.plan.Events;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.stores.api.StoreDrivers;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -42,6 +44,17 @@ record SeedInstants(OperationSource operations, List<Trace> actors) {
       if (earlierReads.isEmpty()) {
         continue;
       }
+      for (Read earlier : earlierReads) {
+        if (releasesLockBefore(earlier, later) && !isRetained(earlier)) {
+          return Optional.of(
+              new Verdict.Inconclusive(
+                  "A replay reproduced a harm, but the collectors no longer show whether "
+                      + later.resource.key()
+                      + " already had its value while the other request locked "
+                      + earlier.resource.key(),
+                  "wait for a later occurrence"));
+        }
+      }
       Optional<Event> source =
           fetchWrites(later.resource, earlierReads.get(0), later).stream().max(Events.BY_START);
       for (Read earlier : source.isPresent() ? earlierReads : List.<Read>of()) {
@@ -59,6 +72,32 @@ record SeedInstants(OperationSource operations, List<Trace> actors) {
       }
     }
     return Optional.empty();
+  }
+
+  /** A request that changes both keys would have waited for that lock, and so ordered the actors. */
+  private boolean releasesLockBefore(Read earlier, Read later) {
+    List<Event> commands =
+        actors.stream()
+            .filter(actor -> actor.traceId() == getTraceId(earlier.event))
+            .flatMap(actor -> actor.events().stream())
+            .filter(event -> event.kind() == EventKind.COMMAND)
+            .toList();
+    return commands.stream()
+            .filter(Events::isWrite)
+            .allMatch(write -> write.position().startMicros() < later.event.position().endMicros())
+        && StoreDrivers.findStoreDriver(earlier.event.operation().protocol()).stream()
+            .flatMap(driver -> driver.listLatentAccesses(earlier.event, commands).stream())
+            .anyMatch(
+                access -> access.type().isWrite() && access.resource().overlaps(earlier.resource));
+  }
+
+  /** A job may wait in the queue for longer than the logs' retention. */
+  private boolean isRetained(Read read) throws IOException {
+    return operations
+        .findOperations(
+            OperationQuery.ofAccesses(read.resource), read.event.position().startMicros() + 1)
+        .stream()
+        .anyMatch(event -> event.getId().equals(read.event.getId()));
   }
 
   /** The writes of one request may be one transaction, whatever their order. */

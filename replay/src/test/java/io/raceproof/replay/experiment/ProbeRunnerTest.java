@@ -8,6 +8,8 @@ import io.raceproof.replay.plan.Recording;
 import io.raceproof.replay.plan.TraceBuilder;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import io.raceproof.oracle.experiment.Probe;
 import org.junit.jupiter.api.Test;
 
 class ProbeRunnerTest {
@@ -21,6 +23,15 @@ class ProbeRunnerTest {
         new Recording(ProbeRunner.mergeTraces(Map.of(1L, reader.build()), borrowed).toList());
 
     assertThat(recording.listTraces()).containsExactly(reader.build(), unrelated);
+  }
+
+  @Test
+  void eachFurtherClientDrawsItsOwnUuids() {
+    assertThat(
+            Stream.of(Map.<String, String>of(), Map.of("u17", "u27"), Map.of("u17", "u37"))
+                .map(substitutions -> ProbeRunner.computeUuidMask(new Probe(1, substitutions), false)))
+        .startsWith(0L)
+        .doesNotHaveDuplicates();
   }
 
   private static TraceBuilder createReader(long traceId) {

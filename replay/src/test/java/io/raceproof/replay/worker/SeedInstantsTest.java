@@ -7,6 +7,15 @@ import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.replay.plan.TraceBuilder;
 import java.io.IOException;
+import io.raceproof.protocol.event.Completion;
+import io.raceproof.protocol.event.Operation;
+import io.raceproof.protocol.event.Protocol;
+import io.raceproof.protocol.event.Trace;
+import io.raceproof.stores.sql.model.SqlRequest;
+import io.raceproof.stores.sql.model.SqlResult;
+import io.raceproof.stores.sql.model.SqlSession;
+import io.raceproof.stores.sql.model.SqlStatement;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -43,6 +52,31 @@ class SeedInstantsTest {
                 createPosting(2, 500, "shift:2").build()));
 
     assertThat(instants.findDoubt().isPresent()).isEqualTo(doubted);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"FOR UPDATE, false, true", "FOR UPDATE, true, false", "'', false, false"})
+  void doubtsALockingReadThatTheLogsNoLongerHold(String lockClause, boolean retained, boolean doubted)
+      throws IOException {
+    List<Event> events = new ArrayList<>(createPosting(1, 100, "shift:1").build().events());
+    Event read = events.get(1).withOperation(createQuery("SELECT is_open FROM shift WHERE id = 1 " + lockClause));
+    events.set(1, read);
+    SeedInstants instants =
+        new SeedInstants(
+            (query, nearMicros) -> retained && query.matches(read) ? List.of(read) : List.of(),
+            List.of(new Trace(1, events), createPosting(2, 500, "shift:2").build()));
+
+    assertThat(instants.findDoubt().isPresent()).isEqualTo(doubted);
+  }
+
+  private static Operation createQuery(String text) {
+    return new Operation(
+        Protocol.SQL,
+        "",
+        new SqlRequest(SqlRequest.Kind.EXECUTE, List.of(new SqlStatement(text, List.of()))).toBytes(),
+        SqlResult.encodeAll(List.of(SqlResult.ofUpdateCount(0))),
+        Completion.REPLIED,
+        new SqlSession(new SqlSession.Server("", "", "", List.of(), 0), 1, false).toBytes());
   }
 
   private static TraceBuilder createPosting(long traceId, long micros, String shift) {
