@@ -46,8 +46,9 @@ class ModuleBoundariesIT {
                   "stores/rabbitmq")),
           Map.entry("analysis", List.of("protocol")),
           Map.entry("collector", List.of("protocol", "analysis")),
-          Map.entry("oracle", List.of("protocol", "payload")),
-          Map.entry("checker", List.of("protocol", "payload")),
+          Map.entry("invariant", List.of("protocol", "payload")),
+          Map.entry("oracle", List.of("protocol", "payload", "invariant")),
+          Map.entry("checker", List.of("protocol", "payload", "invariant")),
           Map.entry("sandbox", STORE_DEPENDENCIES),
           Map.entry(
               "replay",
@@ -56,6 +57,7 @@ class ModuleBoundariesIT {
                   "payload",
                   "stores/api",
                   "analysis",
+                  "invariant",
                   "oracle",
                   "checker",
                   "sandbox",
@@ -71,6 +73,7 @@ class ModuleBoundariesIT {
                   "payload",
                   "collector",
                   "controller",
+                  "invariant",
                   "oracle",
                   "checker",
                   "sandbox",
@@ -126,7 +129,7 @@ class ModuleBoundariesIT {
     noClasses()
         .that()
         .resideInAnyPackage(
-            "io.raceproof.analysis..", "io.raceproof.oracle..", "io.raceproof.checker..")
+            "io.raceproof.analysis..", "io.raceproof.invariant..", "io.raceproof.oracle..", "io.raceproof.checker..")
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage("java.net..", "java.nio.file..", "java.nio.channels..")
