@@ -123,6 +123,47 @@ class ToleratedRaceTest {
     assertVerdict(laboratory, List.of(), reported);
   }
 
+  @ParameterizedTest
+  @CsvSource({"brief:recent:c7, 500, false", "brief:recent:c7, 100, true", "paid:c7, 500, true"})
+  void cooldownIsDoubtedIfADelayedRequestEndsAlike(String flag, int balance, boolean reported) {
+    ModelLaboratory laboratory =
+        new ModelLaboratory(
+            Map.of("wallet:c7", Integer.toString(balance)),
+            Stream.of(70, 80)
+                .map(
+                    amount ->
+                        new ModelScenario.Request(
+                            "/pay?account=c7&amount=" + amount,
+                            client -> {
+                              if (client.get(flag) != null || client.getNumber("wallet:c7") < amount) {
+                                return "refused";
+                              }
+                              client.set(flag, 1);
+                              client.increment("wallet:c7", -amount);
+                              return "paid";
+                            }))
+                .toList(),
+            true);
+
+    assertVerdict(laboratory, List.of(), reported);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', false", "',\"taken\":1', true"})
+  void saturatingCounterIsDoubtedIfItsAnswerClaimsNoChange(String claim, boolean reported) {
+    ModelScenario.Request request =
+ new ModelScenario.Request("/read?account=c7", client -> {
+              if (client.getNumber("unread:c7") == 0) {
+                return "{\"error\":\"none\"}";
+              }
+              client.evaluate(
+                  "unread:c7", "take", count -> Long.toString(Math.max(0, Long.parseLong(count) - 1)));
+              return "{\"unread\":" + client.getNumber("unread:c7") + claim + "}";
+            });
+
+    assertVerdict(new ModelLaboratory(Map.of("unread:c7", "1"), List.of(request, request), false), List.of(), reported);
+  }
+
   private static ModelLaboratory createLaboratory(
       Map<String, String> seed, BiFunction<ModelClient, String, String> handler) {
     return new ModelLaboratory(

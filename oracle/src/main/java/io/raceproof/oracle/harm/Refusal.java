@@ -3,6 +3,7 @@ package io.raceproof.oracle.harm;
 import io.raceproof.oracle.anomaly.Acceptance;
 import io.raceproof.oracle.anomaly.Comparison;
 import io.raceproof.oracle.consequence.Healing;
+import io.raceproof.oracle.consequence.Healing;
 import io.raceproof.oracle.experiment.Probe;
 import io.raceproof.oracle.experiment.StateEdit;
 import io.raceproof.oracle.outcome.Behavior;
@@ -271,6 +272,41 @@ public record Refusal(Comparison comparison, Observation serial, Observation bef
                                 .withProbe(new Probe(root.position().traceId(), Map.of()))))
             .filter(run -> Collections.disjoint(run.getBehavior(0).actions(), listOmittedActions()))
             .isPresent();
+  }
+
+  /**
+   * Whether the request, if it is sent once the maximum staleness has passed, gets the suspect
+   * run's answer and leaves its lasting data. The check is then a cooldown.
+   */
+  boolean endsAlikeAfterLapse() {
+    Healing healing = new Healing(comparison);
+    Observation suspect = comparison.getSuspect();
+    List<StateEdit> expiries =
+        listCheckedCells().stream()
+            .filter(healing::expiresInTime)
+            .flatMap(before::streamEntries)
+            .map(entry -> new StateEdit(entry.key(), null))
+            .distinct()
+            .toList();
+    return getBehavior()
+        .findRoot()
+        .map(root -> new Probe(root.position().traceId(), Map.of(), comparison.getMaxStaleness()))
+        .map(before.toExperiment().withFinalEdits(expiries)::withProbe)
+        // The unmasked test comes first, because masking repeats the run.
+        .filter(
+            experiment ->
+                comparison
+                    .getObserver()
+                    .observeRaw(experiment)
+                    .filter(run -> run.getBehavior(0).actions().containsAll(listOmittedActions()))
+                    .isPresent())
+        .flatMap(comparison.getObserver()::observeMasked)
+        .filter(run -> run.getBehavior(0).listAnswerDifferences(suspect.getBehavior(actor)).isEmpty())
+        .filter(
+            run ->
+                suspect.listDifferences(run).stream()
+                    .allMatch(cell -> !cell.isState() || healing.expiresInTime(cell)))
+        .isPresent();
   }
 
   /** Whether the same request is accepted once the maximum staleness has passed. */

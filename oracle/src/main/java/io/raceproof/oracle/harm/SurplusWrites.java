@@ -173,7 +173,7 @@ record SurplusWrites(DoubleWins win) {
   }
 
   /** Requests that differ only in what leaves no trace are one intent that arrives twice. */
-  private boolean haveSeparateIntents() {
+  boolean haveSeparateIntents() {
     Comparison comparison = win.comparison();
     return win.areCompeting()
         && !comparison.getSoloRun(0).listDifferences(comparison.getSoloRun(1)).isEmpty()

@@ -19,6 +19,7 @@ public record ToleratedRaces(Comparison comparison, Violation violation) {
     }
     return Optional.of("no known code decides otherwise or fails because of that record")
         .filter(objection -> !consequential && addsOnlyRecords())
+        .or(this::describeCooldown)
         .or(this::describeAbsorption)
         .or(this::describeRotation)
         .map(
@@ -46,6 +47,17 @@ public record ToleratedRaces(Comparison comparison, Violation violation) {
         && comparison
             .streamFullRuns()
             .allMatch(serial -> suspect.countElements(cell) >= serial.countElements(cell));
+  }
+
+  /** A check that refuses a repeat of one request guards more than a rate. */
+  private Optional<String> describeCooldown() {
+    DoubleWins wins = new DoubleWins(comparison, Refusal.listEscaped(comparison));
+    return Optional.of("a serial order ends alike once the check has lapsed, as after a cooldown")
+        .filter(
+            objection ->
+                violation.kind() == Violation.Kind.DOUBLE_WIN
+                    && new SurplusWrites(wins).haveSeparateIntents()
+                    && wins.refusals().stream().anyMatch(Refusal::endsAlikeAfterLapse));
   }
 
   private Optional<String> describeAbsorption() {

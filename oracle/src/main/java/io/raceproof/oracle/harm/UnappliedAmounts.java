@@ -159,7 +159,7 @@ public record UnappliedAmounts(Comparison raw) {
     boolean refusedSerially =
         Refusal.listAll(raw).stream()
             .anyMatch(refusal -> refusal.actor() == actor && refusal.isAnswered());
-    if (samePath && refusedSerially && appliesAllAmounts(amounts, before, serial)) {
+    if (samePath && refusedSerially && appliesAllAmounts(amounts, before, serial) && !returnsOnlyStoredValue(amounts)) {
       return violation.withConsequence(
           "More is handed out than exists, and the store does not show it.");
     }
@@ -168,6 +168,38 @@ public record UnappliedAmounts(Comparison raw) {
         ? violation
         : violation.withDoubt(
             "no experiment shows whether that matters", Remedies.declareCell(raw, cell));
+  }
+
+  /**
+   * Whether the actor changes only the number's key, and its answer holds the stored value and no
+   * amount. That answer is true of a counter that saturates, and nothing else shows a handout.
+   */
+  private boolean returnsOnlyStoredValue(Amounts amounts) {
+    Cell cell = amounts.cell();
+    Observation alone = raw.getSoloRun(amounts.actor());
+    Behavior actual = raw.getSuspect().getBehavior(amounts.actor());
+    List<String> names =
+        amounts.observeWithOffset(alone).stream()
+            .flatMap(
+                run ->
+                    actual.answer().keySet().stream()
+                        .filter(
+                            name ->
+                                holdsValue(run, amounts, name)
+                                    && holdsValue(raw.getSuspect(), amounts, name)))
+            .toList();
+    return !names.isEmpty()
+        && alone.listDifferences(raw.getSeed()).stream()
+            .allMatch(other -> other.getKey().equals(cell.getKey()))
+        && actual.answer().keySet().stream()
+            .filter(name -> !names.contains(name))
+            .noneMatch(name -> hasAmount(actual, name, amounts.findSoloDelta().orElseThrow()));
+  }
+
+  private static boolean holdsValue(Observation run, Amounts amounts, String name) {
+    return Tokens.parseNumber(run.getBehavior(amounts.actor()).answer().get(name))
+        .flatMap(number -> run.findNumber(amounts.cell()).map(number::compareTo))
+        .equals(Optional.of(0));
   }
 
   /** Whether {@code serial} applies the actor's amount too if the seed has enough for it. */
