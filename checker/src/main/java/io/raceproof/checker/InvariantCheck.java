@@ -19,7 +19,9 @@ record InvariantCheck(Certificate certificate) {
             evaluator ->
                 streamEntries(evaluator, certificate.suspect())
                     .filter(
-                        entry -> evaluatesTo(false, evaluator, certificate.suspect(), entry, entry.value()))
+                        entry ->
+                            evaluatesTo(
+                                false, evaluator, certificate.suspect(), entry, entry.value()))
                     .anyMatch(
                         broken ->
                             certificate.references().stream()
@@ -44,7 +46,12 @@ record InvariantCheck(Certificate certificate) {
                                 .flatMap(state -> state.findValue(entry.key()).stream())
                                 .anyMatch(
                                     previous ->
-                                        evaluatesTo(false, evaluator, certificate.suspect(), entry, previous))));
+                                        evaluatesTo(
+                                            false,
+                                            evaluator,
+                                            certificate.suspect(),
+                                            entry,
+                                            previous))));
   }
 
   private static boolean holdsForKey(

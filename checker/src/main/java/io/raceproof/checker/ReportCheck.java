@@ -108,7 +108,8 @@ record ReportCheck(Production production, Certificate certificate, Proof proof) 
       return false;
     }
     return switch (harm) {
-      case ORDER_VIOLATION -> new InvariantCheck(certificate).hasReversedValue() || isIssueOrderRecorded();
+      case ORDER_VIOLATION ->
+          new InvariantCheck(certificate).hasReversedValue() || isIssueOrderRecorded();
       case INVARIANT_VIOLATION -> new InvariantCheck(certificate).hasBrokenInvariant();
       case DUPLICATE_EFFECT -> streamNamedCalls().count() > 1;
       case LOST_UPDATE, DIVERGED_COPY, STALE_CHECK -> haveOverlappingActors();

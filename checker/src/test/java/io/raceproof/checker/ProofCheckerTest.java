@@ -13,6 +13,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.config.Dependency;
 import io.raceproof.protocol.config.Glob;
+import io.raceproof.protocol.config.Invariant;
+import io.raceproof.protocol.finding.Certificate;
 import io.raceproof.protocol.finding.ScheduleStep.Mark;
 import io.raceproof.protocol.http.HttpBody;
 import io.raceproof.protocol.http.RecordedRequest;
@@ -23,8 +25,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.raceproof.protocol.config.Invariant;
-import io.raceproof.protocol.finding.Certificate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -310,7 +310,12 @@ class ProofCheckerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"value != 'SUSPECT', true", "size(value) > 0, false", "size(value) < 0, false", "value.absent == 1, false"})
+  @CsvSource({
+    "value != 'SUSPECT', true",
+    "size(value) > 0, false",
+    "size(value) < 0, false",
+    "value.absent == 1, false"
+  })
   void acceptsOnlyAnInvariantThatJustTheSuspectRunBreaks(String expression, boolean accepted) {
     Certificate certificate = lostUpdate.getCertificate();
     String key = certificate.differences().get(0).name();
@@ -323,7 +328,8 @@ class ProofCheckerTest {
     lostUpdate.getObject("/proof/diagnosis").put("harm", "invariant_violation");
     lostUpdate
         .getArray("declarations/invariants")
-        .addPOJO(new Invariant("declared", new Glob(key), expression.replace("SUSPECT", suspectValue)));
+        .addPOJO(
+            new Invariant("declared", new Glob(key), expression.replace("SUSPECT", suspectValue)));
 
     if (accepted) {
       lostUpdate.assertAccepted();

@@ -1,5 +1,6 @@
 package io.raceproof.oracle;
 
+import io.raceproof.invariant.InvariantEvaluator;
 import io.raceproof.oracle.anomaly.Acceptance;
 import io.raceproof.oracle.anomaly.Comparison;
 import io.raceproof.oracle.anomaly.Context;
@@ -16,7 +17,6 @@ import io.raceproof.oracle.harm.Compensations;
 import io.raceproof.oracle.harm.DerivedWrites;
 import io.raceproof.oracle.harm.DoubleWins;
 import io.raceproof.oracle.harm.Effects;
-import io.raceproof.invariant.InvariantEvaluator;
 import io.raceproof.oracle.harm.Invariants;
 import io.raceproof.oracle.harm.LostWrites;
 import io.raceproof.oracle.harm.Refusal;

@@ -135,7 +135,8 @@ class ToleratedRaceTest {
                         new ModelScenario.Request(
                             "/pay?account=c7&amount=" + amount,
                             client -> {
-                              if (client.get(flag) != null || client.getNumber("wallet:c7") < amount) {
+                              if (client.get(flag) != null
+                                  || client.getNumber("wallet:c7") < amount) {
                                 return "refused";
                               }
                               client.set(flag, 1);
@@ -152,16 +153,23 @@ class ToleratedRaceTest {
   @CsvSource({"'', false", "',\"taken\":1', true"})
   void saturatingCounterIsDoubtedIfItsAnswerClaimsNoChange(String claim, boolean reported) {
     ModelScenario.Request request =
- new ModelScenario.Request("/read?account=c7", client -> {
+        new ModelScenario.Request(
+            "/read?account=c7",
+            client -> {
               if (client.getNumber("unread:c7") == 0) {
                 return "{\"error\":\"none\"}";
               }
               client.evaluate(
-                  "unread:c7", "take", count -> Long.toString(Math.max(0, Long.parseLong(count) - 1)));
+                  "unread:c7",
+                  "take",
+                  count -> Long.toString(Math.max(0, Long.parseLong(count) - 1)));
               return "{\"unread\":" + client.getNumber("unread:c7") + claim + "}";
             });
 
-    assertVerdict(new ModelLaboratory(Map.of("unread:c7", "1"), List.of(request, request), false), List.of(), reported);
+    assertVerdict(
+        new ModelLaboratory(Map.of("unread:c7", "1"), List.of(request, request), false),
+        List.of(),
+        reported);
   }
 
   private static ModelLaboratory createLaboratory(

@@ -129,7 +129,10 @@ class ModuleBoundariesIT {
     noClasses()
         .that()
         .resideInAnyPackage(
-            "io.raceproof.analysis..", "io.raceproof.invariant..", "io.raceproof.oracle..", "io.raceproof.checker..")
+            "io.raceproof.analysis..",
+            "io.raceproof.invariant..",
+            "io.raceproof.oracle..",
+            "io.raceproof.checker..")
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage("java.net..", "java.nio.file..", "java.nio.channels..")

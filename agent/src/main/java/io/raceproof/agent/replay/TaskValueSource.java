@@ -64,7 +64,8 @@ final class TaskValueSource {
       case EPOCH_NANOS, MONOTONIC_NANOS ->
           value + PERTURBED_OFFSET_NANOS + PERTURBED_TICK_NANOS * readingCount++;
       case RANDOM_BITS -> perturbation == Perturbation.ALL ? ~value : value;
-      case UUID_BITS -> perturbation == Perturbation.ALL ? value ^ ConsumedValue.UUID_RANDOM_BITS : value;
+      case UUID_BITS ->
+          perturbation == Perturbation.ALL ? value ^ ConsumedValue.UUID_RANDOM_BITS : value;
     };
   }
 

@@ -32,7 +32,8 @@ public record AbsorbingReaders(Comparison comparison) {
     // The run that bound the probe excludes most readers without a further experiment.
     if (new Probes(comparison)
         .runProbe(probe, comparison.getSuspect().toExperiment())
-        .filter(run -> number ? hasEffect(run) : run.streamAccesses().anyMatch(each -> each.isWrite()))
+        .filter(
+            run -> number ? hasEffect(run) : run.streamAccesses().anyMatch(each -> each.isWrite()))
         .isEmpty()) {
       return false;
     }

@@ -5,20 +5,13 @@ import io.raceproof.oracle.anomaly.Edge;
 import io.raceproof.oracle.anomaly.Inputs;
 import io.raceproof.oracle.anomaly.Phrases;
 import io.raceproof.oracle.consequence.Probes;
-import io.raceproof.oracle.experiment.Experiment;
-import io.raceproof.oracle.experiment.Probe;
-import io.raceproof.oracle.outcome.Behavior;
 import io.raceproof.oracle.outcome.Cell;
 import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.oracle.outcome.StepAccess;
-import io.raceproof.oracle.outcome.Tokens;
 import io.raceproof.protocol.event.AccessType;
-import io.raceproof.protocol.event.Event;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Finds a write that is missing or wrong because its actor decided by a stale read. */

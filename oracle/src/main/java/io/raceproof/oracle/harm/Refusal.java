@@ -3,7 +3,6 @@ package io.raceproof.oracle.harm;
 import io.raceproof.oracle.anomaly.Acceptance;
 import io.raceproof.oracle.anomaly.Comparison;
 import io.raceproof.oracle.consequence.Healing;
-import io.raceproof.oracle.consequence.Healing;
 import io.raceproof.oracle.experiment.Probe;
 import io.raceproof.oracle.experiment.StateEdit;
 import io.raceproof.oracle.outcome.Behavior;
@@ -301,7 +300,8 @@ public record Refusal(Comparison comparison, Observation serial, Observation bef
                     .filter(run -> run.getBehavior(0).actions().containsAll(listOmittedActions()))
                     .isPresent())
         .flatMap(comparison.getObserver()::observeMasked)
-        .filter(run -> run.getBehavior(0).listAnswerDifferences(suspect.getBehavior(actor)).isEmpty())
+        .filter(
+            run -> run.getBehavior(0).listAnswerDifferences(suspect.getBehavior(actor)).isEmpty())
         .filter(
             run ->
                 suspect.listDifferences(run).stream()

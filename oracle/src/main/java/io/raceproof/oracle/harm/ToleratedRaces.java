@@ -25,7 +25,8 @@ public record ToleratedRaces(Comparison comparison, Violation violation) {
         .map(
             objection ->
                 violation
-                    .withDoubt(objection, Remedies.declareCell(comparison, violation.cells().get(0)))
+                    .withDoubt(
+                        objection, Remedies.declareCell(comparison, violation.cells().get(0)))
                     .doubt());
   }
 

@@ -159,7 +159,10 @@ public record UnappliedAmounts(Comparison raw) {
     boolean refusedSerially =
         Refusal.listAll(raw).stream()
             .anyMatch(refusal -> refusal.actor() == actor && refusal.isAnswered());
-    if (samePath && refusedSerially && appliesAllAmounts(amounts, before, serial) && !returnsOnlyStoredValue(amounts)) {
+    if (samePath
+        && refusedSerially
+        && appliesAllAmounts(amounts, before, serial)
+        && !returnsOnlyStoredValue(amounts)) {
       return violation.withConsequence(
           "More is handed out than exists, and the store does not show it.");
     }

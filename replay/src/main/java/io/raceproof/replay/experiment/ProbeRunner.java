@@ -2,6 +2,7 @@ package io.raceproof.replay.experiment;
 
 import io.raceproof.oracle.experiment.Probe;
 import io.raceproof.protocol.clock.StepPath;
+import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.event.ConsumedValue;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventId;
@@ -33,7 +34,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import io.raceproof.protocol.codec.Hashing;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -200,7 +200,8 @@ final class ProbeRunner {
   static long computeUuidMask(Probe probe, boolean reader) {
     return reader || probe.substitutions().isEmpty()
         ? 0
-        : Hashing.hashText(new TreeMap<>(probe.substitutions()).toString()) & ConsumedValue.UUID_RANDOM_BITS;
+        : Hashing.hashText(new TreeMap<>(probe.substitutions()).toString())
+            & ConsumedValue.UUID_RANDOM_BITS;
   }
 
   /** A reader's example may be days old, so it is first moved to the time of the actors. */
@@ -228,8 +229,12 @@ final class ProbeRunner {
                                 value.source(),
                                 value.callerHash(),
                                 value.value() + TimeUnit.MICROSECONDS.toNanos(micros));
-                        case UUID_BITS -> new ConsumedValue(value.source(), value.callerHash(), value.value() ^ computeUuidMask(probe, reader));
- case RANDOM_BITS -> value;
+                        case UUID_BITS ->
+                            new ConsumedValue(
+                                value.source(),
+                                value.callerHash(),
+                                value.value() ^ computeUuidMask(probe, reader));
+                        case RANDOM_BITS -> value;
                       })
               .toList();
       operation =

@@ -3,12 +3,12 @@ package io.raceproof.replay.worker;
 import io.raceproof.protocol.cluster.OperationSource;
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.OperationQuery;
 import io.raceproof.replay.plan.Events;
-import io.raceproof.protocol.event.EventKind;
 import io.raceproof.stores.api.StoreDrivers;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -74,7 +74,9 @@ record SeedInstants(OperationSource operations, List<Trace> actors) {
     return Optional.empty();
   }
 
-  /** A request that changes both keys would have waited for that lock, and so ordered the actors. */
+  /**
+   * A request that changes both keys would have waited for that lock, and so ordered the actors.
+   */
   private boolean releasesLockBefore(Read earlier, Read later) {
     List<Event> commands =
         actors.stream()

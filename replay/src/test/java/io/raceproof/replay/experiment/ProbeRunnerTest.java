@@ -2,6 +2,7 @@ package io.raceproof.replay.experiment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.raceproof.oracle.experiment.Probe;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.replay.plan.Recording;
@@ -9,7 +10,6 @@ import io.raceproof.replay.plan.TraceBuilder;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import io.raceproof.oracle.experiment.Probe;
 import org.junit.jupiter.api.Test;
 
 class ProbeRunnerTest {
@@ -29,7 +29,9 @@ class ProbeRunnerTest {
   void eachFurtherClientDrawsItsOwnUuids() {
     assertThat(
             Stream.of(Map.<String, String>of(), Map.of("u17", "u27"), Map.of("u17", "u37"))
-                .map(substitutions -> ProbeRunner.computeUuidMask(new Probe(1, substitutions), false)))
+                .map(
+                    substitutions ->
+                        ProbeRunner.computeUuidMask(new Probe(1, substitutions), false)))
         .startsWith(0L)
         .doesNotHaveDuplicates();
   }

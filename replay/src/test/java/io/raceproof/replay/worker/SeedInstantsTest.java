@@ -4,17 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.cluster.OperationSource;
 import io.raceproof.protocol.event.AccessType;
-import io.raceproof.protocol.event.Event;
-import io.raceproof.replay.plan.TraceBuilder;
-import java.io.IOException;
 import io.raceproof.protocol.event.Completion;
+import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Trace;
+import io.raceproof.replay.plan.TraceBuilder;
 import io.raceproof.stores.sql.model.SqlRequest;
 import io.raceproof.stores.sql.model.SqlResult;
 import io.raceproof.stores.sql.model.SqlSession;
 import io.raceproof.stores.sql.model.SqlStatement;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,10 +56,13 @@ class SeedInstantsTest {
 
   @ParameterizedTest
   @CsvSource({"FOR UPDATE, false, true", "FOR UPDATE, true, false", "'', false, false"})
-  void doubtsALockingReadThatTheLogsNoLongerHold(String lockClause, boolean retained, boolean doubted)
-      throws IOException {
+  void doubtsALockingReadThatTheLogsNoLongerHold(
+      String lockClause, boolean retained, boolean doubted) throws IOException {
     List<Event> events = new ArrayList<>(createPosting(1, 100, "shift:1").build().events());
-    Event read = events.get(1).withOperation(createQuery("SELECT is_open FROM shift WHERE id = 1 " + lockClause));
+    Event read =
+        events
+            .get(1)
+            .withOperation(createQuery("SELECT is_open FROM shift WHERE id = 1 " + lockClause));
     events.set(1, read);
     SeedInstants instants =
         new SeedInstants(
@@ -73,7 +76,8 @@ class SeedInstantsTest {
     return new Operation(
         Protocol.SQL,
         "",
-        new SqlRequest(SqlRequest.Kind.EXECUTE, List.of(new SqlStatement(text, List.of()))).toBytes(),
+        new SqlRequest(SqlRequest.Kind.EXECUTE, List.of(new SqlStatement(text, List.of())))
+            .toBytes(),
         SqlResult.encodeAll(List.of(SqlResult.ofUpdateCount(0))),
         Completion.REPLIED,
         new SqlSession(new SqlSession.Server("", "", "", List.of(), 0), 1, false).toBytes());

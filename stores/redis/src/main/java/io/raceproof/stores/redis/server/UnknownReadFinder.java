@@ -179,7 +179,7 @@ final class UnknownReadFinder {
             new Placeholder(
                 new Resource(resource.store(), resource.key(), field == null ? "" : field.toUtf8()),
                 Placeholders.ALTERNATIVES,
-/* copyRequired= */ true));
+                /* copyRequired= */ true));
       }
     }
     return placeholders;
