@@ -14,7 +14,6 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test has a design that tolerates its race, and the bugs that differ least from it. */
 class ToleratedRaceTest {
@@ -79,8 +78,9 @@ class ToleratedRaceTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void silentDuplicateThatAPageListsNeedsADeclaration(boolean declared) {
+  @CsvSource({"true, false, false", "true, true, true", "false, false, true"})
+  void silentDuplicateThatOtherCodeConsumesNeedsADeclaration(
+      boolean consumed, boolean declared, boolean reported) {
     ModelLaboratory laboratory =
         createLaboratory(
             Map.of(),
@@ -90,11 +90,16 @@ class ToleratedRaceTest {
               }
               return "ok";
             });
-    laboratory.setPage("alerts:c7", client -> String.valueOf(client.get("alerts:c7")));
+    Function<ModelClient, String> reader = client -> String.valueOf(client.get("alerts:c7"));
+    if (consumed) {
+      setReader(laboratory, "alerts:c7", reader);
+    } else {
+      laboratory.setPage("alerts:c7", reader);
+    }
     ResourceDeclaration business =
         new ResourceDeclaration(new Glob("alerts:*"), ResourceDeclaration.Kind.BUSINESS);
 
-    assertVerdict(laboratory, declared ? List.of(business) : List.of(), declared);
+    assertVerdict(laboratory, declared ? List.of(business) : List.of(), reported);
   }
 
   @ParameterizedTest

@@ -2,6 +2,7 @@ package io.raceproof.oracle.consequence;
 
 import io.raceproof.oracle.anomaly.Comparison;
 import io.raceproof.oracle.experiment.Experiment;
+import io.raceproof.oracle.experiment.Reader;
 import io.raceproof.oracle.experiment.Subject;
 import io.raceproof.oracle.outcome.Cell;
 import io.raceproof.oracle.outcome.Messages;
@@ -15,6 +16,21 @@ import java.util.Optional;
  * such as an invoice that is capped, or a step that merges duplicates.
  */
 public record AbsorbingReaders(Comparison comparison) {
+  /** Whether other code than a read-only request reads the key of {@code cell}. */
+  public boolean hasConsumer(Cell cell) {
+    return new Probes(comparison)
+        .listReaders(cell).stream()
+            .map(Reader::trace)
+            .filter(trace -> trace.findRootEntry().filter(Messages::hasSafeMethod).isEmpty())
+            .flatMap(trace -> trace.events().stream())
+            .flatMap(event -> event.accesses().stream())
+            .anyMatch(
+                access ->
+                    access.type().isRead()
+                        && comparison.haveSamePattern(
+                            access.resource().withoutField(), comparison.findConcreteKey(cell)));
+  }
+
   public Optional<Site> findReader(Cell cell) {
     Probes probes = new Probes(comparison);
     return probes

@@ -17,7 +17,7 @@ public record ToleratedRaces(Comparison comparison, Violation violation) {
     if (violation.cells().isEmpty() || !violation.cells().stream().allMatch(Cell::isState)) {
       return Optional.empty();
     }
-    return Optional.of("no known code decides otherwise or fails because of that record")
+    return Optional.of("the code that consumes that record neither decides otherwise nor fails")
         .filter(objection -> !consequential && addsOnlyRecords())
         .or(this::describeCooldown)
         .or(this::describeAbsorption)
@@ -31,13 +31,18 @@ public record ToleratedRaces(Comparison comparison, Violation violation) {
   }
 
   /**
-   * Whether a stale read only adds a record or changes a new one. A check may just save work, and a
-   * page lists a tolerated duplicate like any other.
+   * Whether a stale read only adds or changes new records, which other code consumes. A check may
+   * just save work, and a page lists a tolerated duplicate like any other.
    */
   private boolean addsOnlyRecords() {
     return (violation.kind() == Violation.Kind.DOUBLE_WIN
             || violation.kind() == Violation.Kind.STALE_INPUT)
         && violation.cells().stream().allMatch(this::isAddedRecord)
+        && comparison
+            .streamFullRuns()
+            .anyMatch(
+                serial -> comparison.listDifferences(serial).stream().allMatch(this::isAddedRecord))
+        && new AbsorbingReaders(comparison).hasConsumer(violation.cells().get(0))
         && violation.cells().stream().noneMatch(new Probes(comparison)::breaksReader);
   }
 
