@@ -48,7 +48,9 @@ class QuiescenceDetectorTest {
       for (int sentCount = 1; sentCount <= 500; sentCount++) {
         sender.getOutputStream().write(0);
 
-        assertThat(detector.awaitQuiescence(TIMEOUT)).isTrue();
+        assertThat(detector.awaitQuiescence(TIMEOUT))
+            .as(() -> "running threads: " + detector.listRunningThreads())
+            .isTrue();
         assertThat(completedCount).hasValue(sentCount);
       }
     } finally {
