@@ -9,5 +9,5 @@
   an added record that a job or a writing request reads, by which no probe decides and on which no reader fails; a surplus that another endpoint caps or consumes with the output of a serial order;
   and a shared choice that later requests get in turn. A repeated request with other ids now draws its own UUIDs. Before, its insert failed, which looked like a value that is never handed out again.
 - **Cost.** Doubting every silent duplicate lost planted bugs of `RedisReplayIT` and `SqlReplayIT`, which have no reader, so the doubt needs a consumer. A duplicated favorite that a removal reads is `inconclusive` until its keys are declared. No planted bug of sets 1, 2, 3 or 6 was lost. Set 6 is not blind for these rules.
-- **Still open.** `lamportnotes`, `openbatches` and, in some runs, `danglingwatcher`, `rewoundcheckpoint` and `observedremove`. Their runs equal those of a duplicated invoice number, a second payout, a stale cache fill, a lost update and mixed writes.
+- **Still open.** `lamportnotes`, `openbatches` and, in some runs, `danglingwatcher`, `rewoundcheckpoint` and `observedremove`. Their runs equal those of a duplicated invoice number, a second payout, a stale cache fill, a lost update and mixed writes. `distinctusage`, `signingkeys` and `regionalgossip` are `low` reports again since the doubt needs a consumer; their readers were not examined.
 - **Test.** "A pool that nothing reads is topped up twice" and its variant with a set, in `SplitScenarios`, and `ToleratedRaceTest`.
