@@ -25,6 +25,7 @@ public record Case(String name, int size, int minCommandCount, Body body) {
             FutureCases.ALL,
             HttpCases.ALL,
             HttpClientCases.ALL,
+            GrpcCases.ALL,
             RedisCases.ALL,
             JdbcCases.ALL,
             SqlSessionCases.ALL,

@@ -26,6 +26,8 @@ final class SqlSessionCases {
           createCase("mariadb-diagnostics", 1, "mariadb", SqlSessionCases::readDiagnostics),
           createCase("mysql-diagnostics", 1, "mysql", SqlSessionCases::readDiagnostics),
           new Case("sql-idle-threads", 1, SqlSessionCases::readOnManyThreads),
+          createCase("sql-cursor-position", 1, "postgresql", SqlSessionCases::readBeforeFirstRow),
+          createCase("mysql-cursor-position", 1, "mysql", SqlSessionCases::readBeforeFirstRow),
           createCase("sql-savepoint", 1, "postgresql", SqlSessionCases::recoverAtSavepoint),
           createCase("sql-stream-parameters", 1, "postgresql", SqlSessionCases::bindStreams),
           createCase("sql-cursor", 1_000_000, "postgresql", SqlSessionCases::readCursor),
@@ -110,6 +112,21 @@ final class SqlSessionCases {
         observed.add(keys.getString(2) + keys.wasNull() + keys.getInt(1) + keys.wasNull());
       }
       return observed;
+    }
+  }
+
+  /** The result has more rows than the agent copies. */
+  private static Object readBeforeFirstRow(Environment environment, Connection connection, int size)
+      throws SQLException {
+    try (Statement statement = connection.createStatement();
+        ResultSet rows =
+            statement.executeQuery(
+                "WITH RECURSIVE s(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM s WHERE n < 600) SELECT n FROM s")) {
+      try {
+        return rows.getInt(1);
+      } catch (SQLException noCurrentRow) {
+        return noCurrentRow.getSQLState() + " " + rows.next() + " " + rows.getInt(1);
+      }
     }
   }
 

@@ -19,7 +19,7 @@ public final class BodyCapture {
   /** The bound on a request body that the handler ignored and that is still recorded. */
   public static final int MAX_UNREAD_BYTES = 64 << 10;
 
-  static final int MAX_BYTES = 1 << 20;
+  public static final int MAX_BYTES = 1 << 20;
 
   /** The capacity that the reservation of the exchange covers. */
   static final int UNRESERVED_BYTES = 512;
@@ -92,7 +92,7 @@ public final class BodyCapture {
   }
 
   /** Frees the content, which leaves the body truncated. */
-  synchronized void discardContent() {
+  public synchronized void discardContent() {
     content = Bytes.EMPTY.unwrap();
     length = 0;
     cleanLength = -1;

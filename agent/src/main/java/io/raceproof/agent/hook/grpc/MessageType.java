@@ -41,19 +41,33 @@ final class MessageType {
         || message instanceof byte[])) {
       AgentRuntime.getBackend()
           .countUnwatched(GrpcAdvice.LIBRARY, "message of " + message.getClass().getName());
-      body.setRedaction((content, redactor) -> null);
+      discardMessage(body);
       return;
     }
     MessageType type = TYPES.computeIfAbsent(marshaller, MessageType::new);
     body.setRedaction(
         (content, redactor) -> redactor.redactMessage(type.schema, type.resolver, content));
+    if (message instanceof String text && text.length() > BodyCapture.MAX_BYTES) {
+      discardMessage(body);
+      return;
+    }
     try (InputStream stream = marshaller.stream(message)) {
-      byte[] content = stream.readAllBytes();
+      // The first read of a Protocol Buffers stream serializes the whole message to an array.
+      if (stream.available() > BodyCapture.MAX_BYTES) {
+        discardMessage(body);
+        return;
+      }
+      byte[] content = stream.readNBytes(BodyCapture.MAX_BYTES + 1);
       body.append(content, 0, content.length);
       body.markEnd();
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
+  }
+
+  private static void discardMessage(BodyCapture body) {
+    body.setRedaction((content, redactor) -> null);
+    body.discardContent();
   }
 
   private static MessageSchema readSchema(Marshaller<?> marshaller) {

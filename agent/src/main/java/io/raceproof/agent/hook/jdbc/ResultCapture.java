@@ -197,6 +197,8 @@ final class ResultCapture {
                 + " rows or "
                 + MAX_CHARACTER_COUNT / 1024
                 + " KiB");
+        // Rewinding resets only the index; the driver forgets its current row past the last one.
+        while (resultSet.next()) {}
       }
       return new SqlResult("", SqlResult.UNKNOWN_COUNT, truncated, labels, rows);
     } finally {
