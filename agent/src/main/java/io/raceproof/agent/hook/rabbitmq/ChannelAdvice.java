@@ -1,10 +1,12 @@
 package io.raceproof.agent.hook.rabbitmq;
 
 import com.rabbitmq.client.AMQP;
+import com.rabbitmq.client.AlreadyClosedException;
 import com.rabbitmq.client.Channel;
 import com.rabbitmq.client.Connection;
 import com.rabbitmq.client.Consumer;
 import com.rabbitmq.client.ExceptionHandler;
+import com.rabbitmq.client.ShutdownSignalException;
 import com.rabbitmq.client.impl.AMQConnection;
 import com.rabbitmq.client.impl.ForgivingExceptionHandler;
 import io.raceproof.agent.context.AgentRuntime;
@@ -14,6 +16,7 @@ import io.raceproof.agent.weave.Advice.Before;
 import io.raceproof.agent.weave.Advice.MethodName;
 import io.raceproof.agent.weave.Advice.Return;
 import io.raceproof.agent.weave.Advice.This;
+import io.raceproof.agent.weave.Advice.Thrown;
 import io.raceproof.stores.rabbitmq.model.RabbitOperation;
 import java.io.IOException;
 import java.lang.reflect.Field;
@@ -150,6 +153,17 @@ final class ChannelAdvice {
       method = {"txCommit", "txRollback"})
   static void endTransaction(@This Object channel, @MethodName String method) {
     ChannelState.getState(channel).endTransaction(method.equals("txCommit"));
+  }
+
+  @After(type = CHANNEL, method = "txCommit")
+  static void endCommit(@This Object channel, @Thrown @Nullable Throwable failure) {
+    ChannelState.getState(channel).endCommit(failure == null || !isRefusal(failure));
+  }
+
+  /** A commit whose connection fails, or whose reply times out, may have taken effect. */
+  private static boolean isRefusal(Throwable failure) {
+    return failure instanceof AlreadyClosedException
+        || (failure.getCause() instanceof ShutdownSignalException signal && !signal.isHardError());
   }
 
   @Before(

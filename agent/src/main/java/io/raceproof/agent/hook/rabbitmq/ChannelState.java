@@ -13,7 +13,9 @@ import io.raceproof.protocol.event.ValueSummary;
 import io.raceproof.stores.rabbitmq.model.RabbitOperation;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Queue;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,7 @@ final class ChannelState {
   private final @Nullable SandboxChannel sandbox =
       AgentRuntime.getBackend().isReplay() ? new SandboxChannel(id) : null;
   private final MemoryAccount account = new MemoryAccount(this::forgetDeliveries);
+  private final Queue<Consumer<Boolean>> committingCommands = new ConcurrentLinkedQueue<>();
   private @Nullable QueuedOperations<RabbitOperation> transaction;
 
   static ChannelState getState(Object channel) {
@@ -91,7 +94,7 @@ final class ChannelState {
         return;
       }
     }
-    recordCommand(operation);
+    beginCommand(operation).accept(true);
   }
 
   /** Stands for {@link #addCommand} while recording is off. */
@@ -115,7 +118,22 @@ final class ChannelState {
       }
     }
     if (operations != null) {
-      operations.forEach(ChannelState::recordCommand);
+      for (RabbitOperation operation : operations) {
+        Consumer<Boolean> ending = beginCommand(operation);
+        // In a sandbox, the next command's gate opens only once this one has ended.
+        if (sandbox != null) {
+          ending.accept(true);
+        } else {
+          committingCommands.add(ending);
+        }
+      }
+    }
+  }
+
+  /** Ends the commands that {@link #endTransaction} has begun. */
+  void endCommit(boolean mayHaveCommitted) {
+    for (var ending = committingCommands.poll(); ending != null; ending = committingCommands.poll()) {
+      ending.accept(mayHaveCommitted);
     }
   }
 
@@ -130,11 +148,14 @@ final class ChannelState {
         + operation.message().body().length();
   }
 
-  /** These commands have no reply, so the event is complete before the library sends them. */
-  private static void recordCommand(RabbitOperation operation) {
+  /**
+   * These commands have no reply, so only a commit delays their end. The result emits the event if
+   * it is given true, and otherwise discards the command.
+   */
+  private static Consumer<Boolean> beginCommand(RabbitOperation operation) {
     Command command = Command.begin(estimateBytes(operation), operation.toResource().hashKey());
     if (command == null) {
-      return;
+      return sent -> {};
     }
     List<Access> accesses =
         operation.type() == RabbitOperation.Type.ACK
@@ -150,6 +171,12 @@ final class ChannelState {
       command.gate(pending, accesses).join();
       AgentRuntime.getBackend().executeOperation(pending);
     }
-    command.finish(operation.toOperation(Completion.REPLIED), accesses, operation.listLinks());
+    return sent -> {
+      if (sent) {
+        command.finish(operation.toOperation(Completion.REPLIED), accesses, operation.listLinks());
+      } else {
+        command.discard();
+      }
+    };
   }
 }
