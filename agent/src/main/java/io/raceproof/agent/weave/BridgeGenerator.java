@@ -15,8 +15,8 @@ import org.objectweb.asm.Type;
  * so defining it inside a transformer loads no library class. Each method has this form:
  *
  * <pre>
- * try { if (BridgeSupport.isEnabled(id)) return SomeAdvice.method((T) argument, ...); }
- * catch (Throwable failure) { BridgeSupport.handleFailure(failure, id); }
+ * try { if (BridgeSupport.isEnabled(bridge, id)) return SomeAdvice.method((T) argument, ...); }
+ * catch (Throwable failure) { BridgeSupport.handleFailure(failure, bridge, id); }
  * return the unchanged argument or result;
  * </pre>
  */
@@ -30,8 +30,7 @@ final class BridgeGenerator {
     int access = Opcodes.ACC_PUBLIC | Opcodes.ACC_SYNTHETIC;
     writer.visit(Opcodes.V17, access, bridgeName, null, "java/lang/Object", null);
     MethodVisitor code = writer.visitMethod(Opcodes.ACC_STATIC, "<clinit>", "()V", null, null);
-    code.visitLdcInsn(Type.getObjectType(bridgeName));
-    invokeSupport(code, hookId, "injectHelpers", "(Ljava/lang/Class;I)V");
+    invokeSupport(code, bridgeName, hookId, "injectHelpers", "(Ljava/lang/Class;I)V");
     code.visitInsn(Opcodes.RETURN);
     code.visitMaxs(0, 0);
     for (AdviceMethod advice : methods) {
@@ -42,6 +41,7 @@ final class BridgeGenerator {
               advice.getBridgeDescriptor(),
               null,
               null),
+          bridgeName,
           hookId,
           advice);
     }
@@ -59,14 +59,14 @@ final class BridgeGenerator {
     }
   }
 
-  private static void generateMethod(MethodVisitor code, int hookId, AdviceMethod advice) {
+  private static void generateMethod(MethodVisitor code, String bridgeName, int hookId, AdviceMethod advice) {
     Label start = new Label();
     Label handler = new Label();
     Label fallback = new Label();
     Type returnType = advice.getReturnType();
     code.visitTryCatchBlock(start, handler, handler, null);
     code.visitLabel(start);
-    invokeSupport(code, hookId, "isEnabled", "(I)Z");
+    invokeSupport(code, bridgeName, hookId, "isEnabled", "(Ljava/lang/Class;I)Z");
     code.visitJumpInsn(Opcodes.IFEQ, fallback);
     int slot = 0;
     int unchangedSlot = -1;
@@ -88,7 +88,7 @@ final class BridgeGenerator {
     code.visitInsn(returnType.getOpcode(Opcodes.IRETURN));
     code.visitLabel(handler);
     code.visitFrame(Opcodes.F_SAME1, 0, null, 1, new Object[] {"java/lang/Throwable"});
-    invokeSupport(code, hookId, "handleFailure", "(Ljava/lang/Throwable;I)V");
+    invokeSupport(code, bridgeName, hookId, "handleFailure", "(Ljava/lang/Throwable;Ljava/lang/Class;I)V");
     code.visitLabel(fallback);
     code.visitFrame(Opcodes.F_SAME, 0, null, 0, null);
     if (unchangedSlot >= 0 && returnType.getSort() != Type.VOID) {
@@ -101,7 +101,8 @@ final class BridgeGenerator {
   }
 
   private static void invokeSupport(
-      MethodVisitor code, int hookId, String name, String descriptor) {
+      MethodVisitor code, String bridgeName, int hookId, String name, String descriptor) {
+    code.visitLdcInsn(Type.getObjectType(bridgeName));
     code.visitLdcInsn(hookId);
     code.visitMethodInsn(Opcodes.INVOKESTATIC, SUPPORT, name, descriptor, false);
   }

@@ -23,19 +23,19 @@ public final class BridgeSupport {
     hooks = installedHooks;
   }
 
-  public static boolean isEnabled(int hookId) {
-    return !anyHookDisabled || hooks[hookId].isEnabled();
+  public static boolean isEnabled(Class<?> bridge, int hookId) {
+    return !anyHookDisabled || hooks[hookId].isEnabled(bridge.getClassLoader());
   }
 
   public static void injectHelpers(Class<?> bridge, int hookId) {
     hooks[hookId].injectHelpers(bridge.getClassLoader());
   }
 
-  public static void handleFailure(Throwable failure, int hookId) throws Throwable {
+  public static void handleFailure(Throwable failure, Class<?> bridge, int hookId) throws Throwable {
     if (failure instanceof HostException) {
       throw Objects.requireNonNull(failure.getCause());
     }
-    hooks[hookId].reportFailure(failure);
+    hooks[hookId].reportFailure(bridge.getClassLoader(), failure);
   }
 
   public static @Nullable Object unmaskNull(Object result) {

@@ -1,6 +1,7 @@
 package io.raceproof.agent.weave;
 
 import io.raceproof.agent.util.AgentLog;
+import io.raceproof.agent.util.WeakIdentityMap;
 import io.raceproof.protocol.batch.UnwatchedOperation;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -13,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The run-time state of one {@link Hook}. A hook that does not fit its library turns off
- * permanently, including the advice that is already woven, and is reported as unwatched.
+ * permanently, including the advice that is already woven, and is reported as unwatched. An injected
+ * hook turns off only in that library's class loader.
  * Thread-safe.
  */
 final class InstalledHook {
@@ -24,6 +26,7 @@ final class InstalledHook {
   private final String bridgeName;
   private final Set<@Nullable ClassLoader> bridgedLoaders =
       Collections.newSetFromMap(new WeakHashMap<>());
+  private final WeakIdentityMap<ClassLoader, Boolean> disabledLoaders = new WeakIdentityMap<>();
   private final AtomicBoolean failureLogged = new AtomicBoolean();
   private volatile @Nullable List<AdviceMethod> adviceMethods;
   private volatile boolean enabled = true;
@@ -37,8 +40,8 @@ final class InstalledHook {
     bridgeName = hook.injected() ? ClassInjector.getInjectedName(name) : name;
   }
 
-  boolean isEnabled() {
-    return enabled;
+  boolean isEnabled(@Nullable ClassLoader loader) {
+    return enabled && (loader == null || disabledLoaders.get(loader) == null);
   }
 
   List<AdviceMethod> findAdvice(String className) throws IOException {
@@ -61,7 +64,7 @@ final class InstalledHook {
       Module module, @Nullable ClassLoader loader, String className, byte[] classFile) {
     try {
       List<AdviceMethod> advice = enabled ? findAdvice(className) : List.of();
-      if (advice.isEmpty()) {
+      if (advice.isEmpty() || !isEnabled(loader)) {
         return null;
       }
       Weaver.checkAgentVisible(loader);
@@ -80,7 +83,7 @@ final class InstalledHook {
       unwatched.reportHookFailure(hook.library(), "cannot weave " + className);
       return null;
     } catch (IOException | ReflectiveOperationException | RuntimeException | LinkageError failure) {
-      disable(className + ": " + failure.getMessage());
+      disable(loader, className + ": " + failure.getMessage());
       return null;
     }
   }
@@ -92,13 +95,13 @@ final class InstalledHook {
         injector.injectPackage(hook.packageName(), loader);
       }
     } catch (IOException | ReflectiveOperationException | RuntimeException failure) {
-      disable(String.valueOf(failure.getCause() == null ? failure : failure.getCause()));
+      disable(loader, String.valueOf(failure.getCause() == null ? failure : failure.getCause()));
     }
   }
 
-  void reportFailure(Throwable failure) {
+  void reportFailure(@Nullable ClassLoader loader, Throwable failure) {
     if (failure instanceof LinkageError) {
-      disable(failure.toString());
+      disable(loader, failure.toString());
     } else {
       unwatched.reportFailure(hook.library(), failure);
     }
@@ -108,8 +111,12 @@ final class InstalledHook {
     }
   }
 
-  private void disable(String reason) {
-    enabled = false;
+  private void disable(@Nullable ClassLoader loader, String reason) {
+    if (hook.injected() && loader != null) {
+      disabledLoaders.put(loader, true);
+    } else {
+      enabled = false;
+    }
     BridgeSupport.markHookDisabled();
     AgentLog.logWarning("hook " + hook.library() + " is off: unsupported version: " + reason);
     unwatched.reportHookFailure(hook.library(), UnwatchedOperation.DISABLED_HOOK_PREFIX + reason);
