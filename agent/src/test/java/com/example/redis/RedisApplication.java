@@ -48,6 +48,11 @@ public final class RedisApplication {
       checkReply(List.of(StoreClient.getName(expected.getMessage())), "WRONGTYPE");
     }
     checkCommand("SELECT 3", "OK");
+    try {
+      checkCommand("SELECT 99", "an error");
+    } catch (RuntimeException expected) {
+      checkReply(List.of(StoreClient.getName(expected.getMessage())), "ERR");
+    }
     checkCommand("HSET user password hunter2 card 4111111111111111", "2");
     checkCommand("HSET user name ann", "1");
     checkCommand("HGET user password", "hunter2");

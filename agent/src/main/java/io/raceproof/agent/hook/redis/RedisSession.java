@@ -29,6 +29,8 @@ public final class RedisSession {
   /** The commands without a key that a sharding proxy answers itself. */
   private static final Set<String> PROXY_COMMANDS = Set.of("AUTH", "PING", "QUIT", "COMMAND");
 
+  private static final Set<String> SETTING_COMMANDS = Set.of("SELECT", "AUTH", "HELLO", "RESET");
+
   private @Nullable RedisEndpoint endpoint;
   private int database;
   private @Nullable QueuedOperations<RedisCommand> queuedCommands;
@@ -40,6 +42,7 @@ public final class RedisSession {
   private @Nullable ProbeRoute route;
 
   private boolean sendsKeylessCommands;
+  private long commandCount;
 
   public synchronized void setAddress(@Nullable SocketAddress address) {
     if (address instanceof InetSocketAddress inet) {
@@ -113,7 +116,7 @@ public final class RedisSession {
   /**
    * Must see every command that the connection sends, on the thread that issues it.
    *
-   * @return null unless the command is a step of a trace or a consumer's poll
+   * @return null unless the command is a step of a trace, a consumer's poll or a setting
    */
   public @Nullable RedisCall beginCommand(RedisCommand command) {
     return beginCommand(command, null);
@@ -127,6 +130,10 @@ public final class RedisSession {
     RedisEndpoint target;
     ProbeRoute probeRoute;
     synchronized (this) {
+      commandCount++;
+      if (SETTING_COMMANDS.contains(command.name())) {
+        return beginSetting(command);
+      }
       request = applyCommand(command);
       target = endpoint;
       probeRoute = findRoute();
@@ -144,6 +151,28 @@ public final class RedisSession {
     return poll != null && PollCall.isConsumerPoll(poll)
         ? new PollCall(target, poll)
         : CommandCall.begin(target, request, probeRoute, site);
+  }
+
+  /** Applies {@code command} at once, since pipelined commands may follow before its reply. */
+  private RedisCall beginSetting(RedisCommand command) {
+    int previousDatabase = database;
+    List<Bytes> previousCredentials = credentials;
+    long commandIndex = commandCount;
+    var unused = applyCommand(command);
+    int assumedDatabase = database;
+    List<Bytes> assumedCredentials = credentials;
+    return new SettingCall(
+        () -> {
+          synchronized (this) {
+            if (assumedDatabase != previousDatabase && commandCount > commandIndex) {
+              // The commands since then were recorded for another database.
+              AgentRuntime.getBackend().reportLoss(Gap.Cause.HOOK_FAILURE);
+            }
+            // A later command may have replaced either value.
+            credentials = credentials.equals(assumedCredentials) ? previousCredentials : credentials;
+            selectDatabase(database == assumedDatabase ? previousDatabase : database);
+          }
+        });
   }
 
   /** Returns the request that {@code command} makes the server execute, if any. */
@@ -164,6 +193,10 @@ public final class RedisSession {
         }
         queuedCommands = null;
         unwatchKeys();
+        if (name.equals("RESET")) {
+          credentials = List.of();
+          selectDatabase(0);
+        }
         return transaction;
       }
       default -> {}

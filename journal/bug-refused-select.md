@@ -1,0 +1,8 @@
+# refused-select: a refused Redis SELECT moves later commands to the wrong database
+
+- **Found by** the second tester of clients, a model.
+- **Shown by** a lost update that had no finding after the service had tried a database that does not exist.
+- **Cause.** The session applied `SELECT`, `AUTH` and `HELLO` when they were sent, and ignored their replies. `RESET` kept the database and the user.
+- **Fix.** An error reply undoes the setting, and `RESET` resets both.
+- **Cost.** Commands that were pipelined behind a refused `SELECT` leave a gap.
+- **Test.** `RedisClientIT.identifiesTheDatabaseByAddress`, and the case `task_failedselect`.
