@@ -197,7 +197,7 @@ public final class EventBuffer {
   /** As {@link #drainEvents}, except for the events that an {@link EventHold} still holds. */
   void drainReleasedEvents(Consumer<Event> consumer) {
     buildEvents();
-    queue.drainEvents(clock.readMicros() - EventHold.TIMEOUT_MICROS, consumer, this::dropHeldEvent);
+    queue.drainEvents(clock.readMicros(), consumer, this::dropHeldEvent);
   }
 
   private void dropHeldEvent(Event event) {

@@ -4,18 +4,21 @@ import io.raceproof.protocol.event.Event;
 
 /**
  * Keeps events in the process while their producer may still revise them, for at most {@link
- * #TIMEOUT_MICROS} after each has ended. Seals list a held event's accesses as in flight. Only the
+ * #TIMEOUT_MICROS} after each has ended, or longer if it may hold a token. Seals list a held event's accesses as in flight. Only the
  * emitter's thread calls the methods.
  */
 public interface EventHold {
   long TIMEOUT_MICROS = 5_000_000;
+
+  /** See {@link HoldExtensions}. A collector waits as long for a request that is still running. */
+  long EXTENDED_TIMEOUT_MICROS = 60_000_000;
 
   /** Neither holds nor revises an event. */
   EventHold NONE = () -> true;
 
   boolean isReleased();
 
-  /** Whether an event whose hold times out is dropped, with a gap, instead of sent unrevised. */
+  /** Whether every event gets the extended timeout, and is then dropped, with a gap, instead of sent unrevised. */
   default boolean requiresRelease() {
     return false;
   }

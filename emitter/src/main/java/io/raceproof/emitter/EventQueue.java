@@ -28,13 +28,14 @@ final class EventQueue {
   @SuppressWarnings("JdkObsolete")
   private final Queue<BuiltEvent> builtEvents = new LinkedList<>();
 
+  private final HoldExtensions extensions = new HoldExtensions();
   private final long capacityBytes;
   private volatile Runnable backlogListener = () -> {};
   private final MemoryBudget budget;
   private @Nullable DeferredEvent oldestUnbuilt;
   private long heldBytes;
 
-  private record BuiltEvent(Event event, EventHold hold, long sizeBytes) {}
+  private record BuiltEvent(Event event, EventHold hold, long sizeBytes, boolean extended) {}
 
   EventQueue(long capacityBytes, MemoryBudget budget) {
     this.budget = budget;
@@ -93,7 +94,7 @@ final class EventQueue {
               DeferredEvent.OVERHEAD_BYTES
                   + event.position().label().estimateBytes()
                   + DeferredEvent.measureContent(event.operation(), event.accesses());
-          builtEvents.add(new BuiltEvent(event, deferred.hold, sizeBytes));
+          builtEvents.add(new BuiltEvent(event, deferred.hold, sizeBytes, false));
           addedBytes += sizeBytes;
         }
       }
@@ -107,21 +108,29 @@ final class EventQueue {
     budget.addBytes(bytes);
   }
 
-  /** Removes the built events, except held ones that ended at or after {@code minHeldEndMicros}. */
-  void drainEvents(long minHeldEndMicros, Consumer<Event> consumer, Consumer<Event> dropListener) {
+  /** Removes the built events, except those whose hold lasts past {@code nowMicros}. */
+  void drainEvents(long nowMicros, Consumer<Event> consumer, Consumer<Event> dropListener) {
     heldBytes = 0;
     for (int count = builtEvents.size(); count > 0; count--) {
       BuiltEvent built = builtEvents.remove();
       addBytes(-built.sizeBytes);
-      if (built.hold.isReleased() || built.event.position().endMicros() < minHeldEndMicros) {
+      boolean overdue = built.event.position().endMicros() < nowMicros - EventHold.TIMEOUT_MICROS;
+      if (built.hold.isReleased() || (overdue && !tryExtendHold(built, nowMicros))) {
         boolean sendable = built.hold.isReleased() || !built.hold.requiresRelease();
         (sendable ? consumer : dropListener).accept(built.hold.reviseEvent(built.event));
       } else {
-        builtEvents.add(built);
+        builtEvents.add(
+            overdue == built.extended ? built : new BuiltEvent(built.event, built.hold, built.sizeBytes, overdue));
         addBytes(built.sizeBytes);
         heldBytes += built.sizeBytes;
       }
     }
+    extensions.endDrain();
+  }
+
+  private boolean tryExtendHold(BuiltEvent built, long nowMicros) {
+    return (built.extended || HoldExtensions.needsExtension(built.event, built.hold))
+        && extensions.tryKeepEvent(built.event, built.hold, built.sizeBytes, nowMicros);
   }
 
   /** Lowers the start of each key in {@code startByKey} to that of its earliest held access. */

@@ -8,7 +8,11 @@ import io.raceproof.protocol.batch.EmitterLedger;
 import io.raceproof.protocol.batch.Gap;
 import io.raceproof.protocol.batch.Seal;
 import io.raceproof.protocol.clock.HybridClock;
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.Operation;
+import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.wire.Frame;
 import java.util.ArrayDeque;
@@ -16,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
@@ -134,9 +139,45 @@ class EmitterSessionTest {
           }
         };
     emitDeferredEvent(clock.readMicros(), hold, () -> event);
-    advanceMillis(EventHold.TIMEOUT_MICROS / 1000 + 500);
+    advanceMillis(EventHold.EXTENDED_TIMEOUT_MICROS / 1000 - 500);
+    assertThat(listGaps()).isEmpty();
+    advanceMillis(1000);
     assertThat(session.getLedger().acknowledged()).isZero();
     assertThat(listGaps()).extracting(Gap::eventCount).containsExactly(1L);
+  }
+
+  @Test
+  void eventThatMayHoldATokenWaitsForALateRelease() {
+    AtomicBoolean released = new AtomicBoolean();
+    emitCommand("SET grant:k3Jq8ZpX0vLm4TnB 7", released::get);
+    emitCommand("SET customer_order_history 7", () -> false);
+    advanceMillis(30_000);
+    assertThat(session.getLedger().acknowledged()).isOne();
+
+    released.set(true);
+    advanceMillis(500);
+    assertThat(session.getLedger().acknowledged()).isEqualTo(2);
+    assertThat(listGaps()).isEmpty();
+  }
+
+  @Test
+  void requestWithTooManyTokensDoesNotEndTheHoldsOfOthers() {
+    session = createSession(32 << 20);
+    EventHold bulkHold = () -> false;
+    for (int index = 0; index < 2000; index++) {
+      emitCommand("SET item:k3Jq8ZpX0vLm4TnB" + index + " 7", bulkHold);
+    }
+    emitCommand("SET grant:k3Jq8ZpX0vLm4TnB 7", () -> false);
+    advanceMillis(EventHold.TIMEOUT_MICROS / 1000 + 2000);
+
+    assertThat(session.getLedger().acknowledged()).isEqualTo(2000);
+  }
+
+  private void emitCommand(String request, EventHold hold) {
+    Event write = SampleEvents.createWrite("grant", clock.readMicros(), 10);
+    Operation operation =
+        new Operation(Protocol.REDIS, "", Bytes.ofUtf8(request), Bytes.EMPTY, Completion.REPLIED);
+    emitDeferredEvent(clock.readMicros(), hold, () -> write.withOperation(operation));
   }
 
   @Test
