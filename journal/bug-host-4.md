@@ -7,5 +7,4 @@
 - **Fix.** `ExitBarrier` blocks every new request, job, Redis command, Kafka poll, SQL statement and outgoing call. It closes the connections on which Redis or RabbitMQ would
   still hand out a message, as the halt would.
 - **Rejected.** Blocking only new polls. Each `BLPOP` in flight would still take one job.
-- **Still open.** A poll through a library without a hook continues during the wait.
 - **Test.** `RedisSafetyIT.consumerTakesNoJobWhileTheExitWaitsForACollector`, for three clients. The Kafka and RabbitMQ paths have no test of the exit.

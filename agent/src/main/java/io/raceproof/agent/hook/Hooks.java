@@ -99,6 +99,14 @@ public final class Hooks {
           Hook.forLibrary("okhttp", ROOT + "okhttp", "okhttp3."),
           Hook.forBootstrap(
               "jdk-startup", ROOT + "startup", "sun.nio.ch.Net", "jdk.internal.loader.BootLoader"),
+          Hook.forBootstrap(
+              "jdk-sockets",
+              ROOT + "socket",
+              "java.net.Socket",
+              "java.net.ServerSocket",
+              "sun.nio.ch.NioSocketImpl",
+              "sun.nio.ch.SocketChannelImpl",
+              "sun.nio.ch.ServerSocketChannelImpl"),
           Hook.forBootstrap("okio", ROOT + "okio", "okio."),
           Hook.forBootstrap(
               "unsupported",

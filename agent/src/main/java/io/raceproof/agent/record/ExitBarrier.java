@@ -3,10 +3,10 @@ package io.raceproof.agent.record;
 import io.raceproof.agent.context.Backend.Closer;
 import io.raceproof.protocol.concurrent.DaemonThreads;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.WeakHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 final class ExitBarrier {
+  private static final int MAX_THREAD_COUNT = 32;
+
   /** Guarded by this. */
   private final Map<Object, Closer<Object>> closersByConnection = new WeakHashMap<>();
 
@@ -45,13 +47,19 @@ final class ExitBarrier {
   /** Closes the connections on other threads, since a close may block. */
   void beginExit() {
     exitingThread = Thread.currentThread();
-    List<Runnable> closings = new ArrayList<>();
+    Queue<Runnable> closings = new ConcurrentLinkedQueue<>();
     synchronized (this) {
       closersByConnection.forEach(
           (connection, closer) -> closings.add(() -> closeConnection(connection, closer)));
     }
-    for (Runnable closing : closings) {
-      DaemonThreads.startThread("raceproof-exit", closing);
+    for (int count = Math.min(closings.size(), MAX_THREAD_COUNT); count > 0; count--) {
+      DaemonThreads.startThread("raceproof-exit", () -> runClosings(closings));
+    }
+  }
+
+  private static void runClosings(Queue<Runnable> closings) {
+    for (Runnable closing = closings.poll(); closing != null; closing = closings.poll()) {
+      closing.run();
     }
   }
 

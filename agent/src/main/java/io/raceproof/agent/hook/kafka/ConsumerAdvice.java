@@ -70,6 +70,8 @@ final class ConsumerAdvice {
       type = CONSUMER,
       method = {POLL, LEGACY_POLL})
   static void endPoll(@This Object consumer, @Return ConsumerRecords<?, ?> records) {
+    // An at-most-once consumer commits these records before it reaches the first.
+    AgentRuntime.getBackend().blockIfExiting();
     ConsumerState.getState(consumer).endPoll(records);
   }
 

@@ -1,0 +1,29 @@
+package com.example.jdk;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+
+/** Serves HTTP and waits in one long poll. Arguments: the client's name and the queue's URL. */
+public final class LongPollApp {
+  private LongPollApp() {}
+
+  public static void main(String[] arguments) throws IOException, InterruptedException {
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.start();
+    System.out.println("port " + server.getAddress().getPort());
+    URI queue = URI.create(arguments[1]);
+    if (arguments[0].equals("socket")) {
+      queue.toURL().openStream().close();
+    } else {
+      HttpClient.newHttpClient()
+          .send(HttpRequest.newBuilder(queue).build(), HttpResponse.BodyHandlers.discarding());
+    }
+  }
+}
