@@ -3,6 +3,7 @@
 - **Found by** the second tester of clients, a model.
 - **Shown by** a lost update that had no finding after the service had tried a database that does not exist.
 - **Cause.** The session applied `SELECT`, `AUTH` and `HELLO` when they were sent, and ignored their replies. `RESET` kept the database and the user.
-- **Fix.** An error reply undoes the setting, and `RESET` resets both.
+- **Fix.** An error reply undoes the setting, and `RESET` resets both. That alone left the finding `inconclusive`, because the sandbox's server has 256 databases and
+  accepted the index. So the seed hints carry the refused index, and the sandbox refuses it too.
 - **Cost.** Commands that were pipelined behind a refused `SELECT` leave a gap.
 - **Test.** `RedisClientIT.identifiesTheDatabaseByAddress`, and the case `task_failedselect`.

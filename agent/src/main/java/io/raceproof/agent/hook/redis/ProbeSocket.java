@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.Socket;
+import java.util.ArrayList;
 import java.util.List;
 
 /** The socket of a {@link ProbeConnection}, and its protocol. Not thread-safe. */
@@ -17,6 +18,7 @@ final class ProbeSocket implements Closeable {
   private final Socket socket;
   private final InputStream input;
   private final OutputStream output;
+  private boolean readOnlySent;
 
   /** The server has refused {@code AUTH} or {@code SELECT}. The message is its error code. */
   static final class LoginException extends IOException {
@@ -58,8 +60,20 @@ final class ProbeSocket implements Closeable {
       output.write(probe.getCommand().toBytes().unwrap());
     }
     output.flush();
+    List<Probe> redirected = new ArrayList<>();
     for (Probe probe : probes) {
-      probe.endProbe(Resp.readValue(input));
+      RedisValue reply = Resp.readValue(input);
+      if (!readOnlySent && RedisSession.isRedirection(reply)) {
+        redirected.add(probe);
+      } else {
+        probe.endProbe(reply);
+      }
+    }
+    if (!redirected.isEmpty()) {
+      // A Cluster replica redirects every read of a connection that has not sent this command.
+      readOnlySent = true;
+      var unused = executeCommand(RedisCommand.of("READONLY"));
+      executeProbes(redirected);
     }
   }
 
@@ -68,10 +82,14 @@ final class ProbeSocket implements Closeable {
     socket.close();
   }
 
-  private void executeLoginCommand(RedisCommand command) throws IOException {
+  private RedisValue executeCommand(RedisCommand command) throws IOException {
     output.write(command.toBytes().unwrap());
     output.flush();
-    if (Resp.readValue(input) instanceof RedisValue.ErrorReply error) {
+    return Resp.readValue(input);
+  }
+
+  private void executeLoginCommand(RedisCommand command) throws IOException {
+    if (executeCommand(command) instanceof RedisValue.ErrorReply error) {
       throw new LoginException(error.message().split(" ", 2)[0]);
     }
   }

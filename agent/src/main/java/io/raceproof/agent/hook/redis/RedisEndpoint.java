@@ -24,7 +24,7 @@ final class RedisEndpoint {
   private final Bytes encodedHints;
   private volatile CachedStore cachedStore = new CachedStore("", "");
 
-  RedisEndpoint(InetSocketAddress address, int database) {
+  RedisEndpoint(InetSocketAddress address, int database, int refusedDatabase) {
     this.address = address;
     this.database = database;
     String name = address.getHostString();
@@ -37,7 +37,8 @@ final class RedisEndpoint {
             RedisValue.Nil.INSTANCE,
             loopback ? LocalNetwork.ID : 0,
             0,
-            host + ":" + address.getPort());
+            host + ":" + address.getPort(),
+            refusedDatabase);
     encodedHints = hints.toBytes();
     server = ServerIdentity.of(hints.address());
   }
@@ -77,7 +78,7 @@ final class RedisEndpoint {
     return ttlMillis == 0 && scripts.isEmpty() && preImage.isNil()
         ? encodedHints
         : new RedisSeedHints(
-                hints.hostName(), scripts, preImage, hints.networkId(), ttlMillis, hints.address())
+                hints.hostName(), scripts, preImage, hints.networkId(), ttlMillis, hints.address(), hints.refusedDatabase())
             .toBytes();
   }
 

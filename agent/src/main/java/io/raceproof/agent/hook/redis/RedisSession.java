@@ -33,6 +33,7 @@ public final class RedisSession {
 
   private @Nullable RedisEndpoint endpoint;
   private int database;
+  private int refusedDatabase;
   private @Nullable QueuedOperations<RedisCommand> queuedCommands;
   private @Nullable QueuedOperations<Bytes> watchedKeys;
   private List<Bytes> credentials = List.of();
@@ -46,7 +47,7 @@ public final class RedisSession {
 
   public synchronized void setAddress(@Nullable SocketAddress address) {
     if (address instanceof InetSocketAddress inet) {
-      endpoint = new RedisEndpoint(inet, database);
+      endpoint = new RedisEndpoint(inet, database, refusedDatabase);
       route = null;
     }
   }
@@ -162,8 +163,11 @@ public final class RedisSession {
     int assumedDatabase = database;
     List<Bytes> assumedCredentials = credentials;
     return new SettingCall(
-        () -> {
+        message -> {
           synchronized (this) {
+            if (message.contains("out of range") || message.contains("cluster mode")) {
+              refusedDatabase = Math.max(0, assumedDatabase);
+            }
             if (assumedDatabase != previousDatabase && commandCount > commandIndex) {
               // The commands since then were recorded for another database.
               AgentRuntime.getBackend().reportLoss(Gap.Cause.HOOK_FAILURE);

@@ -3,13 +3,14 @@ package io.raceproof.agent.hook.redis;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.stores.redis.model.RedisValue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * A command that changes its connection's database or user. It has no event.
  *
- * @param undoAction runs if the server refuses the command
+ * @param undoAction receives the error message if the server refuses the command
  */
-record SettingCall(Runnable undoAction) implements RedisCall {
+record SettingCall(Consumer<String> undoAction) implements RedisCall {
   @Override
   public CompletableFuture<Void> passGate() {
     return CompletableFuture.allOf();
@@ -22,8 +23,8 @@ record SettingCall(Runnable undoAction) implements RedisCall {
 
   @Override
   public void completeCall(RedisValue reply) {
-    if (reply instanceof RedisValue.ErrorReply) {
-      undoAction.run();
+    if (reply instanceof RedisValue.ErrorReply error) {
+      undoAction.accept(error.message());
     }
   }
 

@@ -50,7 +50,7 @@ class ChannelAdviceTest implements Backend {
                   RabbitOperation.Type.PUBLISH,
                   1,
                   List.of(),
-                  Messages.copyMessage("", "orders", null, new byte[1])));
+                  Messages.copyMessage("", "orders", null, new byte[1], Redactor.DISABLED)));
       ChannelAdvice.endTransaction(channel, "txCommit");
       ChannelAdvice.endCommit(channel, failure);
     }

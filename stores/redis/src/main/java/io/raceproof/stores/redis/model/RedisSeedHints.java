@@ -16,6 +16,7 @@ import java.util.List;
  * @param ttlMillis the time to live of the command's first key before the command or, if the agent
  *     did not probe that key, the longest that it has probed at this site; 0 if none
  * @param address the {@code IP:PORT} that the client connected to; empty if the identity holds it
+ * @param refusedDatabase an index that the server has refused to select as out of range; 0 if none
  */
 public record RedisSeedHints(
     String hostName,
@@ -23,10 +24,11 @@ public record RedisSeedHints(
     RedisValue preImage,
     int networkId,
     long ttlMillis,
-    String address) {
+    String address,
+    int refusedDatabase) {
   public static RedisSeedHints fromBytes(Bytes bytes) {
     if (bytes.isEmpty()) {
-      return new RedisSeedHints("", List.of(), RedisValue.Nil.INSTANCE, 0, 0, "");
+      return new RedisSeedHints("", List.of(), RedisValue.Nil.INSTANCE, 0, 0, "", 0);
     }
     List<RedisValue> parts = Resp.decodeValue(bytes).asList();
     if (parts.size() < 4) {
@@ -38,18 +40,21 @@ public record RedisSeedHints(
         parts.get(2),
         (int) parts.get(3).asLong(),
         parts.size() > 4 ? parts.get(4).asLong() : 0,
-        parts.size() > 5 ? parts.get(5).asBytes().toUtf8() : "");
+        parts.size() > 5 ? parts.get(5).asBytes().toUtf8() : "",
+        parts.size() > 6 ? (int) parts.get(6).asLong() : 0);
   }
 
   public Bytes toBytes() {
-    return Resp.encodeValue(
-        new RedisValue.Array(
+    List<RedisValue> parts =
             List.of(
                 new RedisValue.Text(Bytes.ofUtf8(hostName)),
                 RedisValue.ofTexts(scripts),
                 preImage,
                 new RedisValue.Int(networkId),
                 new RedisValue.Int(ttlMillis),
-                new RedisValue.Text(Bytes.ofUtf8(address)))));
+                new RedisValue.Text(Bytes.ofUtf8(address)),
+                new RedisValue.Int(refusedDatabase));
+    return Resp.encodeValue(
+        new RedisValue.Array(parts.subList(0, parts.size() - (refusedDatabase == 0 ? 1 : 0))));
   }
 }

@@ -44,6 +44,10 @@ final class CommandRewriter {
   private final Map<RedisCommand, Deque<RedisValue>> recordedChoices = new HashMap<>();
 
   private volatile long frozenMillis = System.currentTimeMillis();
+
+  /** The lowest index that production has refused, whatever the private server accepts. */
+  private volatile long refusedDatabase = Long.MAX_VALUE;
+
   private long tickMicros = 1;
   private long elapsedMicros;
   private String choiceKey = "";
@@ -56,6 +60,12 @@ final class CommandRewriter {
 
   synchronized void beginRun(List<RedisEvent> replayed) {
     recordedChoices.clear();
+    refusedDatabase =
+        replayed.stream()
+            .mapToLong(event -> event.hints().refusedDatabase())
+            .filter(index -> index > 0)
+            .min()
+            .orElse(Long.MAX_VALUE);
     tickMicros = 1;
     elapsedMicros = 0;
     prepareChoice("", null);
@@ -227,6 +237,9 @@ final class CommandRewriter {
       if (bodyIndex >= 0) {
         scripts.addBody(command.getArgument(bodyIndex));
       } else if (command.name().equals("SELECT")) {
+        if (command.getLong(0) >= refusedDatabase) {
+          return RedisCommand.of("SELECT", -1);
+        }
         database = (int) command.getLong(0);
       } else if (command.name().equals("HELLO") && !command.arguments().isEmpty()) {
         resp3 = command.isKeyword(0, "3");

@@ -103,7 +103,8 @@ final class RecordingClient implements Closeable {
             probe == null ? RedisValue.Nil.INSTANCE : sendCommand(probe),
             networkId,
             ttlProbe == null ? 0 : Math.max(0, sendCommand(ttlProbe).asLong()),
-            "");
+            "",
+            0);
     if (request.transaction()) {
       sendCommand("MULTI");
       for (RedisCommand command : request.commands()) {
