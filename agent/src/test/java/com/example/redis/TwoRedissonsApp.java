@@ -1,6 +1,7 @@
 package com.example.redis;
 
 import java.io.File;
+import java.lang.reflect.InvocationTargetException;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.util.ArrayList;
@@ -20,10 +21,15 @@ public final class TwoRedissonsApp {
     }
     try (URLClassLoader loader =
         new URLClassLoader(classPath.toArray(URL[]::new), ClassLoader.getPlatformClassLoader())) {
-      loader.loadClass("org.redisson.command.CommandAsyncService");
-      loader.loadClass("org.redisson.client.handler.CommandDecoder");
-      loader.loadClass("org.redisson.client.RedisConnection");
-      loader.loadClass("org.redisson.Redisson");
+      Class<?> config = loader.loadClass("org.redisson.config.Config");
+      try {
+        loader
+            .loadClass("org.redisson.Redisson")
+            .getMethod("create", config)
+            .invoke(null, config.getConstructor().newInstance());
+      } catch (InvocationTargetException noServerAddress) {
+        // The hook has already met this version's constructor.
+      }
       RedissonApplication.main(arguments);
     }
   }
