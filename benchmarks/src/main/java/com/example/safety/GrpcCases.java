@@ -15,17 +15,20 @@ import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /** Messages that are too large to record. */
 final class GrpcCases {
   private static final int MESSAGE_BYTES = 4 << 20;
 
-  static final List<Case> ALL = List.of(new Case("grpc-large-message", 1, GrpcCases::sendLargeMessage));
+  static final List<Case> ALL =
+      List.of(new Case("grpc-large-message", 1, GrpcCases::sendLargeMessage));
 
   private GrpcCases() {}
 
   /** The server never answers, so the library itself does not serialize the message. */
-  private static Object sendLargeMessage(Environment environment, int size) throws IOException {
+  private static Object sendLargeMessage(Environment environment, int size)
+      throws IOException, InterruptedException {
     var marshaller = ProtoUtils.marshaller(BytesValue.getDefaultInstance());
     var method =
         MethodDescriptor.newBuilder(marshaller, marshaller)
@@ -36,7 +39,9 @@ final class GrpcCases {
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       ManagedChannel channel =
-          ManagedChannelBuilder.forAddress("127.0.0.1", server.getLocalPort()).usePlaintext().build();
+          ManagedChannelBuilder.forAddress("127.0.0.1", server.getLocalPort())
+              .usePlaintext()
+              .build();
       try {
         ClientCall<BytesValue, BytesValue> call = channel.newCall(method, CallOptions.DEFAULT);
         call.start(new ClientCall.Listener<>() {}, new Metadata());
@@ -44,7 +49,7 @@ final class GrpcCases {
         call.sendMessage(message);
         return threads.getCurrentThreadAllocatedBytes() - startBytes < 2L * MESSAGE_BYTES;
       } finally {
-        channel.shutdownNow();
+        channel.shutdownNow().awaitTermination(30, TimeUnit.SECONDS);
       }
     }
   }

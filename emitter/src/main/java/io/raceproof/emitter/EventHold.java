@@ -4,8 +4,8 @@ import io.raceproof.protocol.event.Event;
 
 /**
  * Keeps events in the process while their producer may still revise them, for at most {@link
- * #TIMEOUT_MICROS} after each has ended, or longer if it may hold a token. Seals list a held event's accesses as in flight. Only the
- * emitter's thread calls the methods.
+ * #TIMEOUT_MICROS} after each has ended, or longer if it may hold a token. Seals list a held
+ * event's accesses as in flight. Only the emitter's thread calls the methods.
  */
 public interface EventHold {
   long TIMEOUT_MICROS = 5_000_000;
@@ -18,7 +18,10 @@ public interface EventHold {
 
   boolean isReleased();
 
-  /** Whether every event gets the extended timeout, and is then dropped, with a gap, instead of sent unrevised. */
+  /**
+   * Whether every event gets the extended timeout, and is then dropped, with a gap, instead of sent
+   * unrevised.
+   */
   default boolean requiresRelease() {
     return false;
   }

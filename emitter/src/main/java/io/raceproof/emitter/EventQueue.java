@@ -120,7 +120,9 @@ final class EventQueue {
         (sendable ? consumer : dropListener).accept(built.hold.reviseEvent(built.event));
       } else {
         builtEvents.add(
-            overdue == built.extended ? built : new BuiltEvent(built.event, built.hold, built.sizeBytes, overdue));
+            overdue == built.extended
+                ? built
+                : new BuiltEvent(built.event, built.hold, built.sizeBytes, overdue));
         addBytes(built.sizeBytes);
         heldBytes += built.sizeBytes;
       }

@@ -33,7 +33,9 @@ final class HoldExtensions {
         || mayContainToken(event.operation().response());
   }
 
-  /** Returns whether {@code event} stays held. All events of one hold share the first's deadline. */
+  /**
+   * Returns whether {@code event} stays held. All events of one hold share the first's deadline.
+   */
   boolean tryKeepEvent(Event event, EventHold hold, long sizeBytes, long nowMicros) {
     long deadlineMicros =
         deadlinesMicros.computeIfAbsent(

@@ -59,7 +59,8 @@ final class BridgeGenerator {
     }
   }
 
-  private static void generateMethod(MethodVisitor code, String bridgeName, int hookId, AdviceMethod advice) {
+  private static void generateMethod(
+      MethodVisitor code, String bridgeName, int hookId, AdviceMethod advice) {
     Label start = new Label();
     Label handler = new Label();
     Label fallback = new Label();
@@ -88,7 +89,8 @@ final class BridgeGenerator {
     code.visitInsn(returnType.getOpcode(Opcodes.IRETURN));
     code.visitLabel(handler);
     code.visitFrame(Opcodes.F_SAME1, 0, null, 1, new Object[] {"java/lang/Throwable"});
-    invokeSupport(code, bridgeName, hookId, "handleFailure", "(Ljava/lang/Throwable;Ljava/lang/Class;I)V");
+    invokeSupport(
+        code, bridgeName, hookId, "handleFailure", "(Ljava/lang/Throwable;Ljava/lang/Class;I)V");
     code.visitLabel(fallback);
     code.visitFrame(Opcodes.F_SAME, 0, null, 0, null);
     if (unchangedSlot >= 0 && returnType.getSort() != Type.VOID) {

@@ -31,7 +31,8 @@ public final class BridgeSupport {
     hooks[hookId].injectHelpers(bridge.getClassLoader());
   }
 
-  public static void handleFailure(Throwable failure, Class<?> bridge, int hookId) throws Throwable {
+  public static void handleFailure(Throwable failure, Class<?> bridge, int hookId)
+      throws Throwable {
     if (failure instanceof HostException) {
       throw Objects.requireNonNull(failure.getCause());
     }

@@ -14,9 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The run-time state of one {@link Hook}. A hook that does not fit its library turns off
- * permanently, including the advice that is already woven, and is reported as unwatched. An injected
- * hook turns off only in that library's class loader.
- * Thread-safe.
+ * permanently, including the advice that is already woven, and is reported as unwatched. An
+ * injected hook turns off only in that library's class loader. Thread-safe.
  */
 final class InstalledHook {
   private final int id;

@@ -132,7 +132,9 @@ final class ChannelState {
 
   /** Ends the commands that {@link #endTransaction} has begun. */
   void endCommit(boolean mayHaveCommitted) {
-    for (var ending = committingCommands.poll(); ending != null; ending = committingCommands.poll()) {
+    for (var ending = committingCommands.poll();
+        ending != null;
+        ending = committingCommands.poll()) {
       ending.accept(mayHaveCommitted);
     }
   }

@@ -78,7 +78,13 @@ final class RedisEndpoint {
     return ttlMillis == 0 && scripts.isEmpty() && preImage.isNil()
         ? encodedHints
         : new RedisSeedHints(
-                hints.hostName(), scripts, preImage, hints.networkId(), ttlMillis, hints.address(), hints.refusedDatabase())
+                hints.hostName(),
+                scripts,
+                preImage,
+                hints.networkId(),
+                ttlMillis,
+                hints.address(),
+                hints.refusedDatabase())
             .toBytes();
   }
 

@@ -173,7 +173,8 @@ public final class RedisSession {
               AgentRuntime.getBackend().reportLoss(Gap.Cause.HOOK_FAILURE);
             }
             // A later command may have replaced either value.
-            credentials = credentials.equals(assumedCredentials) ? previousCredentials : credentials;
+            credentials =
+                credentials.equals(assumedCredentials) ? previousCredentials : credentials;
             selectDatabase(database == assumedDatabase ? previousDatabase : database);
           }
         });

@@ -5,10 +5,10 @@ import static org.awaitility.Awaitility.await;
 
 import io.raceproof.agent.testing.RedisProcess;
 import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.io.LoopbackPorts;
 import io.raceproof.stores.redis.model.PreImageProbe;
 import io.raceproof.stores.redis.model.RedisCommand;
 import io.raceproof.stores.redis.model.RedisValue;
-import io.raceproof.protocol.io.LoopbackPorts;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;

@@ -46,14 +46,14 @@ public record RedisSeedHints(
 
   public Bytes toBytes() {
     List<RedisValue> parts =
-            List.of(
-                new RedisValue.Text(Bytes.ofUtf8(hostName)),
-                RedisValue.ofTexts(scripts),
-                preImage,
-                new RedisValue.Int(networkId),
-                new RedisValue.Int(ttlMillis),
-                new RedisValue.Text(Bytes.ofUtf8(address)),
-                new RedisValue.Int(refusedDatabase));
+        List.of(
+            new RedisValue.Text(Bytes.ofUtf8(hostName)),
+            RedisValue.ofTexts(scripts),
+            preImage,
+            new RedisValue.Int(networkId),
+            new RedisValue.Int(ttlMillis),
+            new RedisValue.Text(Bytes.ofUtf8(address)),
+            new RedisValue.Int(refusedDatabase));
     return Resp.encodeValue(
         new RedisValue.Array(parts.subList(0, parts.size() - (refusedDatabase == 0 ? 1 : 0))));
   }
