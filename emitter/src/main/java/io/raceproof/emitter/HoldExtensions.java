@@ -4,8 +4,7 @@ import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import java.util.Collections;
-import java.util.Comparator;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.WeakHashMap;
 
@@ -24,7 +23,7 @@ final class HoldExtensions {
   private final Map<EventHold, Long> deadlinesMicros = new WeakHashMap<>();
 
   /** The events that the current drain has kept. */
-  private final Map<EventHold, Long> weights = new IdentityHashMap<>();
+  private final Map<EventHold, Long> weights = new HashMap<>();
 
   static boolean needsExtension(Event event, EventHold hold) {
     return hold.requiresRelease()
@@ -51,7 +50,8 @@ final class HoldExtensions {
   void endDrain() {
     long totalWeight = weights.values().stream().mapToLong(Long::longValue).sum();
     while (totalWeight > MAX_TOTAL_WEIGHT) {
-      EventHold largest = Collections.max(weights.keySet(), Comparator.comparing(weights::get));
+      EventHold largest =
+          Collections.max(weights.entrySet(), Map.Entry.comparingByValue()).getKey();
       totalWeight -= weights.getOrDefault(largest, 0L);
       weights.remove(largest);
       deadlinesMicros.put(largest, Long.MIN_VALUE);

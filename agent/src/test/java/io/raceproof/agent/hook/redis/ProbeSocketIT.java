@@ -10,6 +10,7 @@ import io.raceproof.stores.redis.model.PreImageProbe;
 import io.raceproof.stores.redis.model.RedisCommand;
 import io.raceproof.stores.redis.model.RedisValue;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
@@ -46,7 +47,7 @@ class ProbeSocketIT {
           ProbeSocket.openSocket(
               ProbeConnector.PLAINTEXT,
               new ProbeRoute.Login(
-                  new InetSocketAddress("127.0.0.1", replica.getPort()),
+                  new InetSocketAddress(InetAddress.getLoopbackAddress(), replica.getPort()),
                   0,
                   List.of(Bytes.ofUtf8(RedisProcess.PASSWORD))))) {
         socket.executeProbes(List.of(probe));
