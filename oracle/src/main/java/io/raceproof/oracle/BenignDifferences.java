@@ -6,6 +6,7 @@ import io.raceproof.oracle.anomaly.Phrases;
 import io.raceproof.oracle.consequence.Healing;
 import io.raceproof.oracle.consequence.Repair;
 import io.raceproof.oracle.harm.DoubleWins;
+import io.raceproof.oracle.harm.LapsedLimits;
 import io.raceproof.oracle.harm.Refusal;
 import io.raceproof.oracle.harm.Remedies;
 import io.raceproof.oracle.harm.TimedLimits;
@@ -175,6 +176,19 @@ final class BenignDifferences {
                             + Phrases.describeCell(cell)
                             + " keeps the change of only one",
                         Remedies.declareHarmless(comparison, cell))));
+    if (doubts.isEmpty()) {
+      new LapsedLimits(limits.wins())
+          .findStaleCell()
+          .ifPresent(
+              cell ->
+                  doubts.put(
+                      cell,
+                      new Judgment.Undecided(
+                          "Both requests pass a limit that expires, but one acts on a stale read of "
+                              + Phrases.describeCell(cell)
+                              + ", and no run shows that it gets the same answer after the limit has expired",
+                          Remedies.declareHarmless(comparison, cell))));
+    }
   }
 
   /** Judges a run in which no evidence confirms a harm. */

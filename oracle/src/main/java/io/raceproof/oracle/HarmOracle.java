@@ -27,6 +27,7 @@ import io.raceproof.oracle.harm.SupersededRecords;
 import io.raceproof.oracle.harm.SurplusAmounts;
 import io.raceproof.oracle.harm.TimedLimits;
 import io.raceproof.oracle.harm.ToleratedRaces;
+import io.raceproof.oracle.harm.UnappliedWrites;
 import io.raceproof.oracle.harm.Violation;
 import io.raceproof.oracle.harm.WriteCycles;
 import io.raceproof.oracle.outcome.Cell;
@@ -80,8 +81,12 @@ public final class HarmOracle {
     raw.addReferences(Set.of());
     Judgment judgment = judgeCells(suspect, raw);
     if (judgment instanceof Judgment.Harmless || judgment instanceof Judgment.Benign) {
+      HiddenDifferences.Prover prover = createProver(suspect);
       judgment =
-          new HiddenDifferences(raw, createProver(suspect)).judgeDifference().orElse(judgment);
+          new HiddenDifferences(raw, prover)
+              .judgeDifference()
+              .or(() -> new UnappliedWrites(raw).judgeDifference(prover::judgeViolation))
+              .orElse(judgment);
     }
     return judgment instanceof Judgment.Undecided
         ? proveTimedOutEffect(raw).orElse(judgment)

@@ -81,10 +81,10 @@ public record UnappliedAmounts(Comparison raw) {
   /** Whether the suspect run keeps a value of the solo answer that {@code serial} changes. */
   private boolean keepsSoloAnswer(int actor, Observation serial, UnaryOperator<Observation> mask) {
     Behavior alone = mask.apply(raw.getSoloRun(actor)).getBehavior(actor);
-    List<String> changed =
-        mask.apply(raw.getSuspect()).getBehavior(actor).listAnswerDifferences(alone);
-    return mask.apply(serial).getBehavior(actor).listAnswerDifferences(alone).stream()
-        .anyMatch(name -> alone.answer().containsKey(name) && !changed.contains(name));
+    return !mask.apply(raw.getSuspect())
+        .getBehavior(actor)
+        .listRetainedPositions(alone, mask.apply(serial).getBehavior(actor))
+        .isEmpty();
   }
 
   /** Whether the cell's value in {@code before} suffices to cause the answer in {@code serial}. */

@@ -85,6 +85,14 @@ public record Behavior(List<RunStep> steps, Map<String, String> answer, Set<Acti
         .toList();
   }
 
+  /** Lists the positions at which this answer equals {@code alone}, and {@code serial} does not. */
+  public List<String> listRetainedPositions(Behavior alone, Behavior serial) {
+    List<String> changed = listAnswerDifferences(alone);
+    return serial.listAnswerDifferences(alone).stream()
+        .filter(name -> alone.answer.containsKey(name) && !changed.contains(name))
+        .toList();
+  }
+
   /**
    * Whether the answers differ in more than the numbers and ids that the stores returned to this
    * actor.
