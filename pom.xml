@@ -339,6 +339,17 @@
         <version>3.11.0</version>
         <configuration>
           <java>
+            <includes>
+              <include>src/**/*.java</include>
+              <!-- The root module formats the projects that are not modules. -->
+              <include>cases/**/*.java</include>
+              <include>corpus/**/*.java</include>
+              <include>examples/**/*.java</include>
+            </includes>
+            <excludes>
+              <exclude>**/target/**</exclude>
+              <exclude>**/build/**</exclude>
+            </excludes>
             <googleJavaFormat>
               <version>1.28.0</version>
             </googleJavaFormat>

@@ -20,10 +20,13 @@ public final class JettyService extends HttpServlet {
   }
 
   @Override
-  protected void service(HttpServletRequest request, HttpServletResponse response) throws IOException {
+  protected void service(HttpServletRequest request, HttpServletResponse response)
+      throws IOException {
     switch (request.getPathInfo()) {
-      case "/header" -> response.setHeader("X-Large", "x".repeat(Integer.parseInt(request.getQueryString())));
-      case "/attributes" -> response.getWriter().print(new TreeSet<>(Collections.list(request.getAttributeNames())));
+      case "/header" ->
+          response.setHeader("X-Large", "x".repeat(Integer.parseInt(request.getQueryString())));
+      case "/attributes" ->
+          response.getWriter().print(new TreeSet<>(Collections.list(request.getAttributeNames())));
       default -> response.getWriter().print("pong");
     }
   }

@@ -13,24 +13,38 @@ public final class ConnectionWorkloads {
       connection = DriverManager.getConnection(parameters.get("url"));
     } else {
       Object dataSource = Class.forName(source).getConstructor().newInstance();
-      dataSource.getClass().getMethod("setUrl", String.class).invoke(dataSource, parameters.get("url"));
-      connection = dataSource instanceof XADataSource xa ? xa.getXAConnection().getConnection()
-          : dataSource instanceof ConnectionPoolDataSource pool ? pool.getPooledConnection().getConnection()
-          : ((DataSource) dataSource).getConnection();
+      dataSource
+          .getClass()
+          .getMethod("setUrl", String.class)
+          .invoke(dataSource, parameters.get("url"));
+      connection =
+          dataSource instanceof XADataSource xa
+              ? xa.getXAConnection().getConnection()
+              : dataSource instanceof ConnectionPoolDataSource pool
+                  ? pool.getPooledConnection().getConnection()
+                  : ((DataSource) dataSource).getConnection();
     }
     StringBuilder output = new StringBuilder();
     try (connection) {
       connection.setAutoCommit(false);
-      try (PreparedStatement statement = connection.prepareStatement("insert into markers (body) values (?)", Statement.RETURN_GENERATED_KEYS)) {
+      try (PreparedStatement statement =
+          connection.prepareStatement(
+              "insert into markers (body) values (?)", Statement.RETURN_GENERATED_KEYS)) {
         statement.closeOnCompletion();
         statement.setString(1, new StringBuilder(parameters.get("marker")).reverse().toString());
         output.append(statement.executeUpdate());
         try (ResultSet keys = statement.getGeneratedKeys()) {
-          output.append(keys.isBeforeFirst()).append(keys.next()).append(keys.getLong(1) > 0).append(keys.next());
+          output
+              .append(keys.isBeforeFirst())
+              .append(keys.next())
+              .append(keys.getLong(1) > 0)
+              .append(keys.next());
         }
         output.append(" closed=").append(statement.isClosed());
       }
-      try (PreparedStatement statement = connection.prepareStatement("insert into markers (body) values (?)", Statement.RETURN_GENERATED_KEYS)) {
+      try (PreparedStatement statement =
+          connection.prepareStatement(
+              "insert into markers (body) values (?)", Statement.RETURN_GENERATED_KEYS)) {
         for (int round = 0; round < 2; round++) {
           for (int index = 0; index < 5; index++) {
             statement.setString(1, "x");
@@ -50,8 +64,16 @@ public final class ConnectionWorkloads {
               statement.setMaxRows(maxRows);
               statement.execute("select id from markers limit " + limit);
               ResultSet rows = statement.getResultSet();
-              output.append(" ").append(rows.isBeforeFirst() ? "B" : "b").append(rows.isAfterLast() ? "A" : "a").append(rows.getRow());
-              while (rows.next()) output.append(rows.getRow()).append(rows.isFirst() ? "F" : "").append(rows.isLast() ? "L" : "");
+              output
+                  .append(" ")
+                  .append(rows.isBeforeFirst() ? "B" : "b")
+                  .append(rows.isAfterLast() ? "A" : "a")
+                  .append(rows.getRow());
+              while (rows.next())
+                output
+                    .append(rows.getRow())
+                    .append(rows.isFirst() ? "F" : "")
+                    .append(rows.isLast() ? "L" : "");
             }
           }
         }

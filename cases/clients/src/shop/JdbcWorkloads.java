@@ -20,13 +20,18 @@ public final class JdbcWorkloads {
     }
   }
 
-  private static PreparedStatement prepareInsert(Connection connection, String route) throws SQLException {
+  private static PreparedStatement prepareInsert(Connection connection, String route)
+      throws SQLException {
     return switch (route) {
       case "plain" -> connection.prepareStatement(INSERT);
-      case "unwrapped-statement" -> connection.prepareStatement(INSERT).unwrap(PreparedStatement.class);
-      case "unwrapped-connection" -> connection.unwrap(JdbcConnection.class).prepareStatement(INSERT);
-      case "statement-connection" -> connection.createStatement().getConnection().prepareStatement(INSERT);
-      case "metadata-connection" -> connection.getMetaData().getConnection().prepareStatement(INSERT);
+      case "unwrapped-statement" ->
+          connection.prepareStatement(INSERT).unwrap(PreparedStatement.class);
+      case "unwrapped-connection" ->
+          connection.unwrap(JdbcConnection.class).prepareStatement(INSERT);
+      case "statement-connection" ->
+          connection.createStatement().getConnection().prepareStatement(INSERT);
+      case "metadata-connection" ->
+          connection.getMetaData().getConnection().prepareStatement(INSERT);
       case "client" -> ((JdbcConnection) connection).clientPrepareStatement(INSERT);
       case "server" -> connection.unwrap(JdbcConnection.class).serverPrepareStatement(INSERT);
       default -> throw new IllegalArgumentException("unknown route " + route);
@@ -35,7 +40,8 @@ public final class JdbcWorkloads {
 
   /** Begins an XA transaction on the data source class {@code source}, and rolls it back. */
   public static String rollBackBranch(Map<String, String> parameters) throws Exception {
-    XADataSource source = (XADataSource) Class.forName(parameters.get("source")).getConstructor().newInstance();
+    XADataSource source =
+        (XADataSource) Class.forName(parameters.get("source")).getConstructor().newInstance();
     source.getClass().getMethod("setURL", String.class).invoke(source, parameters.get("url"));
     Xid xid = new com.mysql.cj.jdbc.MysqlXid(new byte[] {1}, new byte[] {1}, 1);
     XAConnection connection = source.getXAConnection();

@@ -2,7 +2,6 @@ package shop;
 
 import io.lettuce.core.*;
 import io.lettuce.core.codec.*;
-import java.nio.ByteBuffer;
 import java.util.*;
 import java.util.concurrent.*;
 
@@ -14,12 +13,17 @@ public final class MemoryWorkloads {
     RedisClient client = RedisClient.create("redis://127.0.0.1:" + parameters.get("port"));
     int count = Integer.parseInt(parameters.get("count"));
     return parameters.get("codec").equals("composed")
-        ? storeCopies(client, RedisCodec.of(StringCodec.UTF8, ByteArrayCodec.INSTANCE), key -> key, count)
+        ? storeCopies(
+            client, RedisCodec.of(StringCodec.UTF8, ByteArrayCodec.INSTANCE), key -> key, count)
         : storeCopies(client, ByteArrayCodec.INSTANCE, String::getBytes, count);
   }
 
   private static <K> String storeCopies(
-      RedisClient client, RedisCodec<K, byte[]> codec, java.util.function.Function<String, K> toKey, int count) throws Exception {
+      RedisClient client,
+      RedisCodec<K, byte[]> codec,
+      java.util.function.Function<String, K> toKey,
+      int count)
+      throws Exception {
     byte[] value = new byte[100_000];
     try (var connection = client.connect(codec)) {
       connection.setAutoFlushCommands(false);
