@@ -3,7 +3,6 @@ package io.raceproof.controller.leader;
 import io.raceproof.controller.raft.NoLeaderException;
 import io.raceproof.controller.state.ControllerState;
 import io.raceproof.controller.state.EpochMicros;
-import io.raceproof.controller.state.Roster;
 import io.raceproof.controller.state.StateCommand;
 import io.raceproof.protocol.cluster.CollectorStatus;
 import io.raceproof.protocol.cluster.EmitterProgress;
@@ -29,13 +28,10 @@ import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 
 /**
- * The latest status of each collector and progress of each emitter. Except for {@link #saveCounts},
- * callers hold the state's lock.
+ * The latest status of each collector and progress of each emitter. Callers hold the state's lock.
  */
 final class CoverageTracker {
   private static final int RECENT_SECOND_COUNT = 120;
-
-  private static final int MAX_EMITTERS_PER_COMMAND = 15_000;
 
   /** A smaller difference from a status's clock may be its time in transit. */
   private static final long MAX_TRANSIT_MICROS = 2_000_000;
@@ -149,30 +145,6 @@ final class CoverageTracker {
         .toList();
   }
 
-  /**
-   * Returns the events that emitters have reported as acknowledged and that their owners do not
-   * know of yet.
-   */
-  long countPendingEvents(ControllerState state) {
-    Map<Long, Long> reported = new HashMap<>();
-    listStatuses(state)
-        .forEach(
-            status ->
-                status
-                    .acknowledgedByEmitter()
-                    .forEach((emitterId, count) -> reported.merge(emitterId, count, Math::max)));
-    return state.getRoster().listEntries().stream()
-        .map(entry -> entry.registration().origin().emitterId())
-        .mapToLong(
-            emitterId ->
-                reported.getOrDefault(emitterId, 0L)
-                    - findProgress(state, emitterId)
-                        .map(progress -> progress.ledger().acknowledged())
-                        .orElse(0L))
-        .filter(count -> count > 0)
-        .sum();
-  }
-
   Optional<EmitterProgress> findProgress(ControllerState state, long emitterId) {
     return Stream.concat(
             state.getRoster().findSavedProgress(emitterId).stream(),
@@ -189,9 +161,7 @@ final class CoverageTracker {
   }
 
   WindowStatus getWindowStatus(ControllerState state) {
-    Map<Long, StateCommand.WindowCounts> counts =
-        new HashMap<>(state.getMembership().getWindowCounts());
-    listWindowCounts(state).forEach(current -> counts.put(current.incarnation(), current));
+    Map<Long, StateCommand.WindowCounts> counts = state.getMembership().getWindowCounts();
     List<CollectorStatus.WindowSecond> seconds = new ArrayList<>();
     recentSeconds.forEach(
         (epochSecond, shares) ->
@@ -210,31 +180,18 @@ final class CoverageTracker {
         DefectSummary.summarizeDefects(state.getRoster(), listDefects(state), getClusterTime()));
   }
 
-  void saveCounts(long shedClassCount) throws IOException {
-    access.commitCommand(
-        access.callLocked(
-            state -> {
-              Roster roster = state.getRoster();
-              statuses
-                  .keySet()
-                  .removeIf(
-                      incarnation ->
-                          state.getMembership().getMap().findCollector(incarnation).isEmpty());
-              processedTimes.keySet().retainAll(statuses.keySet());
-              clockOffsetsMicros.keySet().retainAll(statuses.keySet());
-              progressByEmitter
-                  .keySet()
-                  .removeIf(emitterId -> roster.findEntry(emitterId).isEmpty());
-              return new StateCommand.SaveCoverage(
-                  listWindowCounts(state),
-                  listUnsavedProgress(roster),
-                  shedClassCount,
-                  getPurgeTime(state));
-            }));
+  /** Forgets the collectors and emitters that {@code state} no longer lists. */
+  void removeDeparted(ControllerState state) {
+    statuses
+        .keySet()
+        .removeIf(incarnation -> state.getMembership().getMap().findCollector(incarnation).isEmpty());
+    processedTimes.keySet().retainAll(statuses.keySet());
+    clockOffsetsMicros.keySet().retainAll(statuses.keySet());
+    progressByEmitter.keySet().removeIf(emitterId -> state.getRoster().findEntry(emitterId).isEmpty());
   }
 
   /** Returns a time that purges no emitter whose windows some collector may still judge. */
-  private Instant getPurgeTime(ControllerState state) {
+  Instant getPurgeTime(ControllerState state) {
     List<CollectorStatus> reported = listStatuses(state);
     if (reported.isEmpty()
         || reported.size() < state.getMembership().getMap().collectors().size()) {
@@ -246,40 +203,32 @@ final class CoverageTracker {
         .reduce(getClusterTime(), BinaryOperator.minBy(Comparator.naturalOrder()));
   }
 
-  /** Saved counts keep the ledger from dropping while a new leader and new owners recover. */
-  private List<EmitterProgress> listUnsavedProgress(Roster roster) {
-    return progressByEmitter.values().stream()
-        .map(
-            progress ->
-                roster
-                    .findSavedProgress(progress.emitterId())
-                    .map(saved -> saved.mergeWith(progress))
-                    .orElse(progress))
-        .filter(
-            progress ->
-                roster
-                    .findSavedProgress(progress.emitterId())
-                    .filter(
-                        saved ->
-                            saved.lastSequence() > progress.lastSequence()
-                                || EventCounts.of(saved).equals(EventCounts.of(progress)))
-                    .isEmpty())
-        .limit(MAX_EMITTERS_PER_COMMAND)
-        .map(
-            progress ->
-                new EmitterProgress(
-                    progress.emitterId(),
-                    progress.lastSequence(),
-                    progress.sealedThroughMicros(),
-                    progress.ledger(),
-                    progress.analyzedEvents(),
-                    progress.missingRanges(),
-                    List.of(),
-                    progress.gapCauses()))
-        .toList();
+  /** Includes the events that emitters report as acknowledged and that their owners have not seen. */
+  List<EmitterProgress> listUnsavedProgress(ControllerState state) {
+    Map<Long, Long> reportedCounts = new HashMap<>();
+    for (CollectorStatus status : listStatuses(state)) {
+      status
+          .acknowledgedByEmitter()
+          .forEach((emitterId, count) -> reportedCounts.merge(emitterId, count, Math::max));
+    }
+    List<EmitterProgress> unsaved = new ArrayList<>();
+    for (RosterEntry entry : state.getRoster().listEntries()) {
+      long emitterId = entry.getEmitterId();
+      EventCounts saved = state.getRoster().getSavedEvents(emitterId);
+      EmitterProgress progress =
+          findProgress(state, emitterId)
+              .orElseGet(() -> EmitterProgress.createEmpty(emitterId))
+              .toStoredForm(Math.max(saved.acknowledged(), reportedCounts.getOrDefault(emitterId, 0L)));
+      if (!EventCounts.of(progress).equals(saved)
+          || (progressByEmitter.containsKey(emitterId)
+              && state.getRoster().findSavedProgress(emitterId).isEmpty())) {
+        unsaved.add(progress);
+      }
+    }
+    return unsaved;
   }
 
-  private List<StateCommand.WindowCounts> listWindowCounts(ControllerState state) {
+  List<StateCommand.WindowCounts> listUnsavedWindowCounts(ControllerState state) {
     return state.getMembership().getMap().collectors().stream()
         .flatMap(
             member ->
@@ -291,6 +240,7 @@ final class CoverageTracker {
                                 status.windows().complete(),
                                 status.windows().incomplete()))
                     .stream())
+        .filter(counts -> !counts.equals(state.getMembership().getWindowCounts().get(counts.incarnation())))
         .toList();
   }
 }

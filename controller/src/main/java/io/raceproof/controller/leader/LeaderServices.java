@@ -28,7 +28,7 @@ public final class LeaderServices {
   private final ReportReviewer reviewer;
   private final RetryService retries;
   private final LostBlobReviewer lostBlobs;
-  private final StatusService status;
+  private final CountReplicator counts;
   private final ClockMonitor clockMonitor = new ClockMonitor();
   private final List<Object> services;
   private Instant nextSaveAt;
@@ -52,7 +52,8 @@ public final class LeaderServices {
     retries = new RetryService(access, nodes);
     lostBlobs = new LostBlobReviewer(access, blobs);
     FindingService findings = new FindingService(access, admission, coverage, configuration);
-    status =
+    counts = new CountReplicator(access, coverage, untested);
+    StatusService status =
         new StatusService(
             access,
             new StatusService.Sources(
@@ -60,6 +61,7 @@ public final class LeaderServices {
                 nodes,
                 collectors.getEjections(),
                 coverage,
+                counts,
                 admission,
                 leases,
                 findings,
@@ -123,6 +125,6 @@ public final class LeaderServices {
    */
   public void saveCounts() throws IOException {
     admission.saveOccurrences();
-    coverage.saveCounts(access.callLocked(state -> status.countShedClasses()));
+    counts.saveCounts();
   }
 }

@@ -50,13 +50,13 @@ final class StatusService implements StatusSource {
   private final StateAccess access;
   private final Sources sources;
   private final Instant reportsDueAt;
-  private long earlierShedCount;
 
   record Sources(
       String leaderId,
       NodeService nodes,
       EjectionPolicy ejections,
       CoverageTracker coverage,
+      CountReplicator counts,
       AdmissionService admission,
       LeaseService leases,
       FindingService findings,
@@ -66,16 +66,11 @@ final class StatusService implements StatusSource {
     this.access = access;
     this.sources = sources;
     reportsDueAt = access.getTime().plus(FIRST_REPORT_TIMEOUT);
-    access.runLocked(state -> earlierShedCount = state.getJobs().getShedClassCount());
-  }
-
-  /** Includes the classes that earlier leaders have shed. The caller holds the state's lock. */
-  long countShedClasses() {
-    return earlierShedCount + sources.admission().getUntestedClasses().getShedCount();
   }
 
   @Override
   public ClusterStatus getStatus() throws IOException {
+    sources.counts().refreshCounts();
     Map<FindingState, Integer> findingCounts =
         FindingService.countStates(sources.findings().listAll());
     return access.readLinearizable(
@@ -91,8 +86,7 @@ final class StatusService implements StatusSource {
           EventCounts events =
               emitters.stream()
                   .map(EmitterStatus::events)
-                  .reduce(state.getRoster().getPurgedEvents(), EventCounts::plus)
-                  .plusPending(sources.coverage().countPendingEvents(state));
+                  .reduce(state.getRoster().getPurgedEvents(), EventCounts::plus);
           List<NodeStatus> nodes =
               state.getMembership().listNodes().stream()
                   .map(member -> describeNode(state, member))
@@ -187,7 +181,7 @@ final class StatusService implements StatusSource {
         retirement == null ? null : retirement.cause(),
         retirement != null && retirement.cause() != Retirement.Cause.SHUTDOWN,
         state.getRoster().mayAccessAnyPattern(origin.service()),
-        progress.map(EventCounts::of).orElse(EventCounts.ZERO));
+        state.getRoster().getSavedEvents(origin.emitterId()));
   }
 
   private NodeStatus describeNode(ControllerState state, Member member) {
@@ -240,7 +234,7 @@ final class StatusService implements StatusSource {
         state.getJobs().getCompletedCount(),
         state.getJobs().getRejectedProofCount(),
         untested.getDeferredCount(),
-        countShedClasses(),
+        sources.counts().getShedClassCount(state),
         sources.nodes().countSlots(),
         waiting.isEmpty()
             ? 0

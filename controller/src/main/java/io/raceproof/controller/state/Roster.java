@@ -105,6 +105,10 @@ public final class Roster {
     return Optional.ofNullable(savedProgress.get(emitterId));
   }
 
+  public EventCounts getSavedEvents(long emitterId) {
+    return findSavedProgress(emitterId).map(EventCounts::of).orElse(EventCounts.ZERO);
+  }
+
   /** Returns the latest time at which a purged emitter may have run, or 0. */
   public long getPurgedThroughMicros() {
     return purgedThroughMicros;

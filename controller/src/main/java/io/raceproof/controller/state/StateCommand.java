@@ -76,10 +76,9 @@ public sealed interface StateCommand {
   }
 
   /**
-   * Saves the counts that must outlive their collector, emitter or leader, and purges long-retired
-   * emitters.
+   * Saves the counts that must outlive their collector, emitter or leader, and purges the emitters
+   * that were retired {@link RosterEntry#RETENTION} before {@code at}.
    */
-  /** Purges the emitters that were retired {@link RosterEntry#RETENTION} before {@code at}. */
   record SaveCoverage(
       List<WindowCounts> windows, List<EmitterProgress> emitters, long shedClassCount, Instant at)
       implements StateCommand {}

@@ -30,7 +30,6 @@ import io.raceproof.protocol.status.EventCounts;
 import io.raceproof.protocol.status.NodeStatus;
 import io.raceproof.protocol.witness.MissingEvidence;
 import io.raceproof.protocol.witness.Witness;
-import io.raceproof.testsupport.KnownBug;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.HashMap;
@@ -127,7 +126,6 @@ class MembershipTest {
   }
 
   @Test
-  @KnownBug("W28")
   void ledgerDoesNotDropAtALeaderChange() throws IOException {
     registerEmitter(1, "pod-a", 60);
     sendStatus(FIRST, List.of(), createProgress(1, 5, 100));
@@ -135,6 +133,54 @@ class MembershipTest {
 
     leader.startTerm();
 
+    assertThat(leader.getStatus().events()).isEqualTo(shown);
+  }
+
+  @Test
+  void unshuffledEventsAndWindowsStayCountedWhenTheirCollectorFailsWithTheLeader()
+      throws IOException {
+    registerEmitter(1, "pod-a", 60);
+    registerEmitter(2, "pod-b", 60);
+    acknowledgedByEmitter.putAll(Map.of(1L, 300L, 2L, 50L));
+    sendStatus(FIRST, List.of(), createProgress(1, 9, 200));
+    assertThat(leader.getStatus().events().acknowledged()).isEqualTo(350);
+
+    leader.startTerm();
+    acknowledgedByEmitter.clear();
+    sendStatus(SECOND, List.of(), createProgress(1, 10, 220));
+
+    assertThat(leader.getStatus().events())
+        .isEqualTo(new EventCounts(355, 0, 350, 140, 210, 4, 2, 3));
+    assertThat(leader.getStatus().windows().complete()).isEqualTo(200);
+  }
+
+  @Test
+  void statusShowsTheReplicatedCountsIfACommitFails() throws IOException {
+    registerEmitter(1, "pod-a", 60);
+    sendStatus(FIRST, List.of(), createProgress(1, 5, 100));
+    leader.getStatus();
+    sendStatus(FIRST, List.of(), createProgress(1, 6, 120));
+
+    leader.rejectsCommands = true;
+
+    assertThat(leader.getStatus().events().acknowledged()).isEqualTo(100);
+  }
+
+  @Test
+  void statusRequestsCommitOnlyChangesAndAtALimitedRate() throws IOException {
+    registerEmitter(1, "pod-a", 60);
+    leader.getStatus();
+    int commandCount = leader.log.size();
+    leader.getStatus();
+    assertThat(leader.log).hasSize(commandCount);
+
+    for (int sequence = 10; sequence < 500; sequence++) {
+      sendStatus(FIRST, List.of(), createProgress(1, sequence, sequence));
+      leader.getStatus();
+    }
+    EventCounts shown = leader.getStatus().events();
+    assertThat(leader.log).hasSizeBetween(commandCount + 1, commandCount + 50);
+    leader.startTerm();
     assertThat(leader.getStatus().events()).isEqualTo(shown);
   }
 

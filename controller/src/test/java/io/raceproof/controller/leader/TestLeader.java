@@ -46,6 +46,7 @@ final class TestLeader implements Consensus {
   Instant now = Instant.parse("2027-01-08T00:00:00Z");
   Configuration configuration = Configuration.EMPTY;
   long settingsFingerprint;
+  boolean rejectsCommands;
   Map<String, Long> ranBuilds = Map.of();
   ConsultedReaders readers = ConsultedReaders.NONE;
   private LeaderServices services;
@@ -155,6 +156,9 @@ final class TestLeader implements Consensus {
 
   @Override
   public void submitCommand(byte[] command) throws IOException {
+    if (rejectsCommands) {
+      throw new IOException("no majority stored the command");
+    }
     log.add(command);
     state.applyCommand(command);
     // Immediate deletion exposes a blob that the state needs and does not list.

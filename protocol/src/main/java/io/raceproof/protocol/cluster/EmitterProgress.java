@@ -60,6 +60,36 @@ public record EmitterProgress(
         newer.gapCauses);
   }
 
+  /** Returns the progress of an emitter whose owner has seen no batch. */
+  public static EmitterProgress createEmpty(long emitterId) {
+    return new EmitterProgress(
+        emitterId, 0, 0, new EmitterLedger(0, 0, 0, 0, 0, 0), 0, List.of(), List.of(), List.of());
+  }
+
+  /**
+   * Returns the form that the controllers replicate: without {@code unwatched}, and with at least
+   * {@code acknowledgedCount} acknowledged events, which are taken from the buffered ones first.
+   */
+  public EmitterProgress toStoredForm(long acknowledgedCount) {
+    long addedCount = Math.max(0, acknowledgedCount - ledger.acknowledged());
+    long movedCount = Math.min(addedCount, ledger.buffered());
+    return new EmitterProgress(
+        emitterId,
+        lastSequence,
+        sealedThroughMicros,
+        new EmitterLedger(
+            ledger.emitted() + addedCount - movedCount,
+            ledger.acknowledged() + addedCount,
+            ledger.buffered() - movedCount,
+            ledger.sampledOut(),
+            ledger.dropped(),
+            ledger.refused()),
+        analyzedEvents,
+        missingRanges,
+        List.of(),
+        gapCauses);
+  }
+
   private List<EventRange> listUnseenRanges() {
     EventRange tail =
         new EventRange(analyzedEvents + EventRange.countEvents(missingRanges), Long.MAX_VALUE);

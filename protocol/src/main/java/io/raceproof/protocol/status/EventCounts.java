@@ -58,12 +58,6 @@ public record EventCounts(
             -other.dropped));
   }
 
-  /** Adds {@code count} acknowledged events that these counts list as buffered or not at all. */
-  public EventCounts plusPending(long count) {
-    long unbuffered = Math.min(count, buffered);
-    return plus(new EventCounts(count - unbuffered, -unbuffered, count, count, 0, 0, 0, 0));
-  }
-
   /** Returns the counts by their JSON names, in ledger order. */
   public Map<String, Long> toMap() {
     Map<String, Long> counts = new LinkedHashMap<>();
