@@ -44,6 +44,8 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     delete:
       summary: Delete a finding with its recorded traces and proofs
+      parameters:
+        - {name: request_id, in: query, description: "A unique text. A repeat with the same one gets 204, not 404", schema: {type: string}}
       responses:
         "204": {description: Deleted}
         default: {$ref: "#/components/responses/Error"}

@@ -4,6 +4,7 @@ import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.event.Position;
 import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.Signature;
+import io.raceproof.protocol.witness.Witness;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -45,6 +46,7 @@ final class WitnessSelector {
   private static final class ClassState {
     @Nullable Conflict best;
     long bestCost;
+    @Nullable Conflict latest;
     long publishedKeyHash;
     long occurrenceCount;
     long dueMicros = Long.MIN_VALUE;
@@ -98,6 +100,9 @@ final class WitnessSelector {
       state.best = conflict;
       state.bestCost = cost;
     }
+    if (state.latest == null || conflict.getEndMicros() > state.latest.getEndMicros()) {
+      state.latest = conflict;
+    }
   }
 
   void advanceTo(long micros) {
@@ -107,16 +112,15 @@ final class WitnessSelector {
       ClassKey key = entry.getKey();
       ClassState state = entry.getValue();
       if (state.best != null && micros >= state.dueMicros) {
-        publisher.publishWitness(
-            new WitnessPublisher.Selection(
-                key.signature,
-                key.classId,
-                key.anomaly,
-                state.best,
-                state.occurrenceCount,
-                key.limit));
+        // After a jump of the watermark, a deletion of the finding may lie between the two.
+        if (state.latest != null
+            && state.latest.getEndMicros() - state.best.getEndMicros() > Witness.MAX_LAG_MICROS) {
+          publishConflict(key, state.latest, 0);
+        }
+        publishConflict(key, state.best, state.occurrenceCount);
         state.publishedKeyHash = state.best.later().access().keyHash();
         state.best = null;
+        state.latest = null;
         state.occurrenceCount = 0;
         state.dueMicros = micros + INTERVAL_MICROS;
       } else if (state.best == null && micros - state.dueMicros > IDLE_MICROS) {
@@ -125,6 +129,12 @@ final class WitnessSelector {
             key.getQuota(), (quota, count) -> count == 1 ? null : count - 1);
       }
     }
+  }
+
+  private void publishConflict(ClassKey key, Conflict conflict, long occurrenceCount) {
+    publisher.publishWitness(
+        new WitnessPublisher.Selection(
+            key.signature, key.classId, key.anomaly, conflict, occurrenceCount, key.limit));
   }
 
   private ClassState createState(ClassKey key) {

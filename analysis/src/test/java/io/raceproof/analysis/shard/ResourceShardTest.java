@@ -52,6 +52,25 @@ class ResourceShardTest {
     assertThat(history.shard.isRewritten(7)).isTrue();
   }
 
+  @Test
+  void watermarkJumpLeavesALaterOccurrenceItsOwnWitness() {
+    for (long millis : List.of(0L, 2100L)) {
+      Request first = history.startRequest(KEY + millis, millis);
+      Request second = history.startRequest(KEY + millis, millis + 1);
+      first.addRead(millis + 2, 10);
+      second.addRead(millis + 3, 10);
+      first.addWrite(millis + 40, 9);
+      // The later occurrence is longer, so it ranks below the first.
+      second.addWrite(millis + 80 + millis / 100, 9);
+    }
+    history.accesses.stream().map(AccessView::of).forEach(history.shard::addAccess);
+
+    history.shard.advanceTo(AccessHistory.toMicros(10_000));
+
+    assertThat(history.witnesses).extracting(Witness::keyHash).containsExactly(KEY + 2100, KEY);
+    assertThat(history.occurrenceCount).isEqualTo(2);
+  }
+
   @ParameterizedTest
   @CsvSource({"1, 1", "5, 0"})
   void serialAccessesArePredictedOnlyIfTheRequestsOverlap(

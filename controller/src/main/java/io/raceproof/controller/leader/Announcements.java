@@ -8,6 +8,7 @@ import io.raceproof.protocol.finding.FindingState;
 import io.raceproof.protocol.finding.Severity;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -84,6 +85,8 @@ final class Announcements {
                 !report.isAnnounced()
                     && report.getState() == FindingState.CONFIRMED
                     && report.getSeverity().compareTo(postedSeverity) <= 0)
+        // The first mark changes the delivery id, so it must also end the post's repeats.
+        .sorted(Comparator.comparing(Report::getSeverity).reversed())
         .map(Report::getId)
         .toList();
   }

@@ -66,7 +66,9 @@ final class CountReplicator {
     }
   }
 
-  /** Saves changed counts for a status, within the rate limit. A failed commit leaves them stale. */
+  /**
+   * Saves changed counts for a status, within the rate limit. A failed commit leaves them stale.
+   */
   void refreshCounts() throws InterruptedIOException {
     if (!tryAcquirePermit()) {
       return;

@@ -11,7 +11,6 @@ import io.raceproof.protocol.cluster.RosterEntry;
 import io.raceproof.protocol.cluster.WindowDefect;
 import io.raceproof.protocol.status.EventCounts;
 import io.raceproof.protocol.status.WindowStatus;
-import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -63,22 +62,30 @@ final class CoverageTracker {
 
   /** Returns the time that seals use. This node's own clock may be wrong. */
   Instant getClusterTime() {
+    long offsetMicros = getClockOffsetMicros();
+    return access
+        .getTime()
+        .plus(Math.abs(offsetMicros) < MAX_TRANSIT_MICROS ? 0 : offsetMicros, ChronoUnit.MICROS);
+  }
+
+  private long getClockOffsetMicros() {
     // The median ignores a status that was delayed.
     long[] offsets =
         clockOffsetsMicros.values().stream().mapToLong(Long::longValue).sorted().toArray();
-    return access
-        .getTime()
-        .plus(offsets.length == 0 ? 0 : offsets[offsets.length / 2], ChronoUnit.MICROS);
+    return offsets.length == 0 ? 0 : offsets[offsets.length / 2];
   }
 
-  /** Like {@link #getClusterTime}, but throws while a new leader expects its first status. */
+  /**
+   * Returns the collectors' time less a status's time in transit, which is never ahead of theirs.
+   * Throws while a new leader expects its first status.
+   */
   Instant requireClusterTime(ControllerState state) throws NoLeaderException {
     if (statuses.isEmpty()
         && !state.getMembership().getMap().collectors().isEmpty()
         && access.getTime().isBefore(termStartAt.plus(FIRST_STATUS_TIMEOUT))) {
       throw new NoLeaderException("the leader has not yet received the collectors' time");
     }
-    return getClusterTime();
+    return access.getTime().plus(getClockOffsetMicros(), ChronoUnit.MICROS);
   }
 
   /** Whether a missing seal of the emitter may be due to this leader's start or to a failover. */
@@ -113,9 +120,7 @@ final class CoverageTracker {
     statuses.put(incarnation, status);
     storeIdentities.addUsages(status.storeUsages(), access.getTime());
     if (status.clockMicros() != 0) {
-      long offsetMicros = status.clockMicros() - EpochMicros.of(access.getTime());
-      clockOffsetsMicros.put(
-          incarnation, Math.abs(offsetMicros) < MAX_TRANSIT_MICROS ? 0 : offsetMicros);
+      clockOffsetsMicros.put(incarnation, status.clockMicros() - EpochMicros.of(access.getTime()));
     }
     for (EmitterProgress progress : status.emitters()) {
       progressByEmitter.merge(progress.emitterId(), progress, EmitterProgress::mergeWith);
@@ -184,10 +189,13 @@ final class CoverageTracker {
   void removeDeparted(ControllerState state) {
     statuses
         .keySet()
-        .removeIf(incarnation -> state.getMembership().getMap().findCollector(incarnation).isEmpty());
+        .removeIf(
+            incarnation -> state.getMembership().getMap().findCollector(incarnation).isEmpty());
     processedTimes.keySet().retainAll(statuses.keySet());
     clockOffsetsMicros.keySet().retainAll(statuses.keySet());
-    progressByEmitter.keySet().removeIf(emitterId -> state.getRoster().findEntry(emitterId).isEmpty());
+    progressByEmitter
+        .keySet()
+        .removeIf(emitterId -> state.getRoster().findEntry(emitterId).isEmpty());
   }
 
   /** Returns a time that purges no emitter whose windows some collector may still judge. */
@@ -203,7 +211,9 @@ final class CoverageTracker {
         .reduce(getClusterTime(), BinaryOperator.minBy(Comparator.naturalOrder()));
   }
 
-  /** Includes the events that emitters report as acknowledged and that their owners have not seen. */
+  /**
+   * Includes the events that emitters report as acknowledged and that their owners have not seen.
+   */
   List<EmitterProgress> listUnsavedProgress(ControllerState state) {
     Map<Long, Long> reportedCounts = new HashMap<>();
     for (CollectorStatus status : listStatuses(state)) {
@@ -218,7 +228,8 @@ final class CoverageTracker {
       EmitterProgress progress =
           findProgress(state, emitterId)
               .orElseGet(() -> EmitterProgress.createEmpty(emitterId))
-              .toStoredForm(Math.max(saved.acknowledged(), reportedCounts.getOrDefault(emitterId, 0L)));
+              .toStoredForm(
+                  Math.max(saved.acknowledged(), reportedCounts.getOrDefault(emitterId, 0L)));
       if (!EventCounts.of(progress).equals(saved)
           || (progressByEmitter.containsKey(emitterId)
               && state.getRoster().findSavedProgress(emitterId).isEmpty())) {
@@ -240,7 +251,9 @@ final class CoverageTracker {
                                 status.windows().complete(),
                                 status.windows().incomplete()))
                     .stream())
-        .filter(counts -> !counts.equals(state.getMembership().getWindowCounts().get(counts.incarnation())))
+        .filter(
+            counts ->
+                !counts.equals(state.getMembership().getWindowCounts().get(counts.incarnation())))
         .toList();
   }
 }

@@ -5,6 +5,7 @@ import io.raceproof.controller.state.Report;
 import io.raceproof.controller.state.SignatureHistory;
 import io.raceproof.controller.state.StateCommand;
 import io.raceproof.protocol.cluster.FindingStore;
+import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.config.Configuration;
 import io.raceproof.protocol.config.Suppression;
 import io.raceproof.protocol.event.Site;
@@ -33,11 +34,11 @@ import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Answers queries for findings. Owners and suppressions come from the leader's current
@@ -173,13 +174,35 @@ final class FindingService implements FindingStore {
 
   @Override
   public void deleteFinding(String id) throws IOException {
-    // Throws for an unknown id.
+    deleteFindingOnce(id, UUID.randomUUID().toString());
+  }
+
+  @Override
+  public void deleteFindingOnce(String id, String requestId) throws IOException {
+    long requestHash = Hashing.combineHashes(Hashing.hashText(id), Hashing.hashText(requestId));
+    if (access.readLinearizable(state -> !requireDeletable(state, id, requestHash))) {
+      return;
+    }
+    Instant deletedAt = access.callLocked(coverage::requireClusterTime);
+    for (Finding member : listSameQuestion(id)) {
+      if (!member.id().equals(id)) {
+        access.commitCommand(
+            new StateCommand.DeleteFinding(member.id(), deletedAt, /* requestHash= */ null));
+      }
+    }
+    // This comes last, so that a repeated call finds the members that a failure has left.
+    access.commitCommand(new StateCommand.DeleteFinding(id, deletedAt, requestHash));
+  }
+
+  /** Returns false if the request has completed. Throws for an unknown id or that of a variant. */
+  private static boolean requireDeletable(ControllerState state, String id, long requestHash) {
+    if (state.getDeletions().hasRequest(requestHash)) {
+      return false;
+    }
     Optional<String> groupId =
-        access.readLinearizable(
-            state ->
-                findGroup(state, id)
-                    .filter(group -> group.reports().size() > 1)
-                    .map(group -> group.reports().get(0).getId()));
+        findGroup(state, id)
+            .filter(group -> group.reports().size() > 1)
+            .map(group -> group.reports().get(0).getId());
     if (groupId.isPresent() && id.startsWith(groupId.get() + "-")) {
       throw new IllegalArgumentException(
           id
@@ -187,13 +210,7 @@ final class FindingService implements FindingStore {
               + groupId.get()
               + " removes all variants");
     }
-    Instant deletedAt = access.callLocked(coverage::requireClusterTime);
-    for (String memberId :
-        Stream.concat(listSameQuestion(id).stream().map(Finding::id), Stream.of(id))
-            .distinct()
-            .toList()) {
-      access.commitCommand(new StateCommand.DeleteFinding(memberId, deletedAt));
-    }
+    return true;
   }
 
   @Override

@@ -75,6 +75,7 @@ public final class LeaderServices {
             findings,
             status,
             retries,
+            new WebhookService(access, coverage),
             new RosterService(access, coverage));
     nextSaveAt = clock.instant().plus(SAVE_INTERVAL);
     nextReviewAt = clock.instant();

@@ -156,9 +156,9 @@ public final class ControllerState implements ReplicatedState {
     } else if (command instanceof StateCommand.AddCollector add) {
       getMembership().addCollector(add.member(), add.knownEpoch(), add.at(), upgraded);
     } else if (command instanceof StateCommand.ExpireCollectors expire) {
-      getMembership().expireCollectors(expire.incarnations());
+      getMembership().expireCollectors(expire.incarnations(), upgraded);
     } else if (command instanceof StateCommand.SetDraining drain) {
-      getMembership().setDraining(drain.nodeId(), drain.draining());
+      getMembership().setDraining(drain.nodeId(), drain.draining(), upgraded);
     } else if (command instanceof StateCommand.UpdateRoster update) {
       getRoster().applyUpdate(update);
     } else if (command instanceof StateCommand.SaveCoverage save) {
@@ -191,13 +191,16 @@ public final class ControllerState implements ReplicatedState {
     } else if (command instanceof StateCommand.MarkAnnounced mark) {
       getReports()
           .findReport(mark.reportId())
-          .ifPresent(report -> report.setAnnounced(!mark.cleared()));
+          .ifPresent(report -> report.setAnnounced(!mark.cleared(), upgraded));
+    } else if (command instanceof StateCommand.DelayPosts delay) {
+      getReports().setPostDelay(delay);
     } else if (command instanceof StateCommand.UpdateLostBlobs update) {
       new LostBlobTransition(this, update).applyUpdate();
     } else if (command instanceof StateCommand.SetLinesHash set) {
       getReports().findReport(set.reportId()).ifPresent(report -> report.setLinesHash(set));
     } else if (command instanceof StateCommand.UpgradeFormat) {
       upgraded = true;
+      getReports().listReports().forEach(Report::countEarlierAnnouncement);
     } else {
       throw new IllegalStateException("no transition for " + command.getClass());
     }

@@ -17,6 +17,8 @@ public final class DeletionTable {
   /** Collectors keep a witness for minutes, so only the recent deletions matter. */
   private static final int MAX_ENTRY_COUNT = 2 * SignatureTable.MAX_SIGNATURES;
 
+  private static final String REQUEST_PREFIX = "request:";
+
   private final Map<String, Instant> deletionTimes = new LinkedHashMap<>();
 
   /** Whether the signature of {@code witness} was deleted after the witness occurred. */
@@ -27,6 +29,15 @@ public final class DeletionTable {
   boolean precedesDeletion(Witness witness, Collection<String> ids) {
     Instant end = EpochMicros.toInstant(witness.endMicros());
     return ids.stream().anyMatch(id -> end.isBefore(deletionTimes.getOrDefault(id, Instant.MIN)));
+  }
+
+  /** Whether the API request with {@code requestHash} has deleted its finding. */
+  public boolean hasRequest(long requestHash) {
+    return deletionTimes.containsKey(REQUEST_PREFIX + requestHash);
+  }
+
+  void addRequest(long requestHash, Instant at) {
+    addDeletion(REQUEST_PREFIX + requestHash, at);
   }
 
   void addDeletion(String id, Instant at) {

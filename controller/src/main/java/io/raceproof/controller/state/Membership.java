@@ -92,19 +92,19 @@ public final class Membership {
     }
     collectors.removeIf(collector -> collector.id().equals(member.id()));
     collectors.add(member);
-    rebalancePartitions(collectors);
+    rebalancePartitions(collectors, upgraded);
   }
 
-  void expireCollectors(Set<Long> incarnations) {
+  void expireCollectors(Set<Long> incarnations, boolean upgraded) {
     List<Member> collectors = new ArrayList<>(map.collectors());
     if (collectors.removeIf(collector -> incarnations.contains(collector.incarnation()))) {
-      rebalancePartitions(collectors);
+      rebalancePartitions(collectors, upgraded);
     }
   }
 
-  void setDraining(String nodeId, boolean draining) {
+  void setDraining(String nodeId, boolean draining, boolean upgraded) {
     if (draining ? drainingIds.add(nodeId) : drainingIds.remove(nodeId)) {
-      rebalancePartitions(map.collectors());
+      rebalancePartitions(map.collectors(), upgraded);
     }
   }
 
@@ -116,12 +116,17 @@ public final class Membership {
     }
   }
 
-  private void rebalancePartitions(List<Member> collectors) {
+  private void rebalancePartitions(List<Member> collectors, boolean upgraded) {
     map = map.rebalancePartitions(collectors, drainingIds);
     long complete = 0;
     long incomplete = 0;
     for (StateCommand.WindowCounts counts : List.copyOf(windowCounts.values())) {
-      if (map.findCollector(counts.incarnation()).isEmpty()) {
+      // An incarnation that rejoins reports its totals again.
+      boolean mayRejoin =
+          upgraded
+              && nodes.values().stream()
+                  .anyMatch(node -> node.incarnation() == counts.incarnation());
+      if (!mayRejoin && map.findCollector(counts.incarnation()).isEmpty()) {
         windowCounts.remove(counts.incarnation());
         complete += counts.complete();
         incomplete += counts.incomplete();

@@ -252,6 +252,9 @@ final class ReplayTransitions {
     Instant at = command.at();
     if (at != null) {
       listDeletedIds(id, report).forEach(deletedId -> deletions.addDeletion(deletedId, at));
+      if (command.requestHash() != null) {
+        deletions.addRequest(command.requestHash(), at);
+      }
     }
     if (report == null) {
       history.ifPresent(this::removeSignature);

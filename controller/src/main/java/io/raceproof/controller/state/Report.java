@@ -70,6 +70,7 @@ public final class Report {
   private @Nullable Long rerunSettingsFingerprint;
 
   private boolean announced;
+  private long announcementCount;
   private boolean proofLost;
   private String rerunNote = "";
   private String lateEvidence = "";
@@ -190,6 +191,10 @@ public final class Report {
 
   public boolean isAnnounced() {
     return announced;
+  }
+
+  public long getAnnouncementCount() {
+    return announcementCount;
   }
 
   /** Whether no controller holds one of the proof's blobs. */
@@ -372,8 +377,16 @@ public final class Report {
     lateEvidence = "the witness's windows became incomplete afterwards: " + description;
   }
 
-  void setAnnounced(boolean value) {
+  void setAnnounced(boolean value, boolean upgraded) {
+    if (upgraded && value && !announced) {
+      announcementCount++;
+    }
     announced = value;
+  }
+
+  /** Version 2 counted no announcements. */
+  void countEarlierAnnouncement() {
+    announcementCount = Math.max(announcementCount, announced ? 1 : 0);
   }
 
   private void markReproduced(Instant at) {

@@ -14,6 +14,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The reports, oldest first. All proofs of a group share a root cause, whose hash is the id of the
@@ -25,6 +26,16 @@ public final class ReportTable {
 
   private final Map<String, Report> reports = new LinkedHashMap<>();
   private final SortedMap<String, String> reportIdsByCause = new TreeMap<>();
+  private StateCommand.@Nullable DelayPosts postDelay;
+
+  /** Returns the last delay that the receiver of the reports' announcements requested. */
+  public Optional<StateCommand.DelayPosts> findPostDelay() {
+    return Optional.ofNullable(postDelay);
+  }
+
+  void setPostDelay(StateCommand.DelayPosts delay) {
+    postDelay = delay;
+  }
 
   public Collection<Report> listReports() {
     return Collections.unmodifiableCollection(reports.values());

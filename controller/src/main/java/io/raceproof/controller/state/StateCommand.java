@@ -16,6 +16,7 @@ import io.raceproof.protocol.witness.ConflictSummary;
 import io.raceproof.protocol.witness.Signature;
 import io.raceproof.protocol.witness.Witness;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +48,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = StateCommand.DeleteFinding.class, name = "delete_finding"),
   @JsonSubTypes.Type(value = StateCommand.UpdateLostBlobs.class, name = "update_lost_blobs"),
   @JsonSubTypes.Type(value = StateCommand.SetLinesHash.class, name = "set_lines_hash"),
+  @JsonSubTypes.Type(value = StateCommand.DelayPosts.class, name = "delay_posts"),
   @JsonSubTypes.Type(value = StateCommand.UpgradeFormat.class, name = "upgrade_format"),
   @JsonSubTypes.Type(value = StateCommand.MarkAnnounced.class, name = "mark_announced")
 })
@@ -132,8 +134,11 @@ public sealed interface StateCommand {
 
   /**
    * {@code id} is a report's or a signature's. Version 2 has no {@code at} and records no deletion.
+   *
+   * @param requestHash identifies the API request that this command completes, if any
    */
-  record DeleteFinding(String id, @Nullable Instant at) implements StateCommand {}
+  record DeleteFinding(String id, @Nullable Instant at, @Nullable Long requestHash)
+      implements StateCommand {}
 
   /** With {@code cleared}, the report is to be announced again. */
   record MarkAnnounced(String reportId, boolean cleared) implements StateCommand {
@@ -141,6 +146,9 @@ public sealed interface StateCommand {
       this(reportId, false);
     }
   }
+
+  /** The {@code Retry-After} of the webhook's receiver. Version 2 lacks this command. */
+  record DelayPosts(long urlHash, Instant at, Duration delay) implements StateCommand {}
 
   /** No controller holds {@code lostIds}, and the proofs of {@code restoredReportIds} are back. */
   record UpdateLostBlobs(List<BlobId> lostIds, List<String> restoredReportIds, Instant at)

@@ -50,7 +50,7 @@ final class StateMigration {
           confirm.at());
     }
     if (command instanceof StateCommand.DeleteFinding delete) {
-      return new StateCommand.DeleteFinding(delete.id(), null);
+      return new StateCommand.DeleteFinding(delete.id(), /* at= */ null, /* requestHash= */ null);
     }
     if (command instanceof StateCommand.MarkAnnounced mark) {
       return new StateCommand.MarkAnnounced(mark.reportId());

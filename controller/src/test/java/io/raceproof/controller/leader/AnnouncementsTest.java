@@ -4,7 +4,9 @@ import static io.raceproof.controller.leader.Samples.createAnomaly;
 import static io.raceproof.controller.leader.Samples.createVariant;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.raceproof.controller.state.StateCommand;
 import io.raceproof.protocol.cluster.FindingStore;
+import io.raceproof.protocol.cluster.WebhookState;
 import io.raceproof.protocol.config.Configuration;
 import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.config.Glob;
@@ -12,7 +14,10 @@ import io.raceproof.protocol.config.Suppression;
 import io.raceproof.protocol.finding.Finding;
 import io.raceproof.protocol.finding.FindingState;
 import io.raceproof.protocol.finding.Severity;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -70,5 +75,36 @@ class AnnouncementsTest {
     leader.configuration = Configuration.EMPTY;
 
     assertThat(store.listUnannouncedFindings()).hasSize(1);
+  }
+
+  @Test
+  void postDelaySurvivesASnapshotAndEnds() throws IOException {
+    leader.getService(WebhookState.class).savePostDelay(7, Duration.ofSeconds(600));
+    ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
+    leader.state.writeSnapshot(snapshot);
+    leader.state.readSnapshot(new ByteArrayInputStream(snapshot.toByteArray()));
+    leader.now = leader.now.plusSeconds(599);
+    leader.startTerm();
+    WebhookState webhook = leader.getService(WebhookState.class);
+
+    assertThat(webhook.getPostDelay(7)).hasSeconds(1);
+    leader.advanceSeconds(2);
+    assertThat(webhook.getPostDelay(7)).isZero();
+  }
+
+  @Test
+  void version2StoresNoDelayAndItsPostCountsAfterTheUpgrade() throws IOException {
+    TestLeader earlier = TestLeader.createVersion2();
+    earlier.replayWitness(createAnomaly(1), createVariant(Severity.LOW, "cancel"));
+    earlier.getService(FindingStore.class).markAnnounced(id);
+    WebhookState webhook = earlier.getService(WebhookState.class);
+    int commandCount = earlier.log.size();
+    webhook.savePostDelay(7, Duration.ofSeconds(600));
+    assertThat(earlier.log).hasSize(commandCount);
+    assertThat(webhook.countAnnouncements(id)).isZero();
+
+    earlier.submitCommand(new StateCommand.UpgradeFormat().encode());
+
+    assertThat(webhook.countAnnouncements(id)).isEqualTo(1);
   }
 }

@@ -69,6 +69,16 @@ class MembershipTest {
   }
 
   @Test
+  void collectorThatRejoinsHasItsWindowsCountedOnce() throws IOException {
+    assertThat(leader.getStatus().windows().complete()).isEqualTo(200);
+
+    leader.submitCommand(new StateCommand.ExpireCollectors(Set.of(SECOND.incarnation())).encode());
+    sendStatus(SECOND, List.of());
+
+    assertThat(leader.getStatus().windows().complete()).isEqualTo(200);
+  }
+
+  @Test
   void collectorThatWasOnlySlowGetsALongerTimeout() throws IOException {
     for (int expectedSeconds : List.of(5, 12, 22, 22)) {
       leader.startTerm();
@@ -328,6 +338,18 @@ class MembershipTest {
 
     sendClusterTime(witness.endMicros() - 1_000_000);
     store.deleteFinding(id);
+
+    assertThat(leader.offerWitness(witness).accepted()).isTrue();
+  }
+
+  @Test
+  void deletionIsNotDatedLateByASmallErrorOfTheLeadersClock() throws IOException {
+    Witness witness = Samples.createAnomaly(1);
+    leader.replayWitness(witness, Samples.createConfirmed("a"));
+    leader.now = EpochMicros.toInstant(witness.endMicros()).plusMillis(1500);
+    sendClusterTime(witness.endMicros() - 100_000);
+
+    leader.getService(FindingStore.class).deleteFinding(leader.getOnlyFinding().id());
 
     assertThat(leader.offerWitness(witness).accepted()).isTrue();
   }

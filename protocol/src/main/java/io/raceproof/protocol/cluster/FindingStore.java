@@ -22,6 +22,12 @@ public interface FindingStore {
   void deleteFinding(String id) throws IOException;
 
   /**
+   * Like {@link #deleteFinding}, but succeeds if a call with the same arguments has deleted the
+   * finding. A leader of an earlier release throws {@link java.util.NoSuchElementException}.
+   */
+  void deleteFindingOnce(String id, String requestId) throws IOException;
+
+  /**
    * Queues the kept candidates or the bundles of a finding. Throws {@link IllegalArgumentException}
    * if it has none.
    */

@@ -26,6 +26,9 @@ public record Witness(
     long startMicros,
     long endMicros,
     List<MissingEvidence> missingEvidence) {
+  /** Each conflict has a witness of its class that ends at most this long before it. */
+  public static final long MAX_LAG_MICROS = 2_000_000;
+
   public Witness(
       Signature signature,
       long classId,

@@ -21,11 +21,13 @@ import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.finding.Severity;
 import io.raceproof.protocol.witness.ReaderExamples;
 import io.raceproof.protocol.witness.ReaderSource;
+import io.raceproof.protocol.witness.Witness;
 import io.raceproof.server.config.EnumNames;
 import io.raceproof.server.local.Installation;
 import io.raceproof.server.report.FindingListText;
 import io.raceproof.server.report.ReportFormat;
 import io.raceproof.server.report.ShellCommands;
+import io.raceproof.server.rpc.Polling;
 import io.raceproof.server.security.Credentials;
 import io.raceproof.server.ui.CoveragePage;
 import io.raceproof.server.ui.FindingDetailPage;
@@ -33,6 +35,9 @@ import io.raceproof.server.ui.FindingListPage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.NoSuchElementException;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Findings, as JSON, reports, bundles and web pages. */
@@ -137,7 +142,16 @@ final class FindingRoutes {
   }
 
   private void deleteFinding(Context context) throws IOException {
-    findings.deleteFinding(context.pathParam("id"));
+    String id = context.pathParam("id");
+    try {
+      findings.deleteFindingOnce(
+          id, getParameter(context, "request_id", UUID.randomUUID().toString()));
+    } catch (NoSuchElementException unknownFindingOrMethod) {
+      // A leader of the previous release has only this method.
+      findings.deleteFinding(id);
+    }
+    // Until then, a witness from before the deletion could represent a new occurrence and hide it.
+    Polling.sleepMillis(TimeUnit.MICROSECONDS.toMillis(Witness.MAX_LAG_MICROS));
     context.status(HttpStatus.NO_CONTENT);
   }
 

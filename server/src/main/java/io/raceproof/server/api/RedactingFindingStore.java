@@ -60,6 +60,11 @@ public record RedactingFindingStore(FindingStore store, Supplier<Configuration> 
   }
 
   @Override
+  public void deleteFindingOnce(String id, String requestId) throws IOException {
+    store.deleteFindingOnce(id, requestId);
+  }
+
+  @Override
   public void retryFinding(String id) throws IOException {
     store.retryFinding(id);
   }

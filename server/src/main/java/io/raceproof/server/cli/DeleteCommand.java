@@ -1,6 +1,7 @@
 package io.raceproof.server.cli;
 
 import java.io.IOException;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -18,7 +19,10 @@ final class DeleteCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    api.sendRequest("DELETE", "findings/" + ApiOptions.encodeSegment(id), null);
+    api.sendRequest(
+        "DELETE",
+        "findings/" + ApiOptions.encodeSegment(id) + "?request_id=" + UUID.randomUUID(),
+        null);
     Terminal.printProgress("deleted " + id);
     return Main.EXIT_OK;
   }

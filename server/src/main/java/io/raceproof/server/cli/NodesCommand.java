@@ -4,6 +4,7 @@ import io.raceproof.protocol.status.NodeStatus;
 import io.raceproof.server.rpc.Polling;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.NoSuchElementException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -59,7 +60,15 @@ final class NodesCommand {
   void removeNode(
       @Parameters(paramLabel = "ID", description = ID_DESCRIPTION) String id, @Mixin ApiOptions api)
       throws IOException {
-    api.sendRequest("DELETE", getPath(id), null, COPY_TIMEOUT);
+    boolean listed = api.fetchStatus().findNode(id).isPresent();
+    try {
+      api.sendRequest("DELETE", getPath(id), null, COPY_TIMEOUT);
+    } catch (NoSuchElementException e) {
+      // An attempt at another address may have removed a listed node, and lost its response.
+      if (!listed || api.fetchStatus().findNode(id).isPresent()) {
+        throw e;
+      }
+    }
     Terminal.printText(id + " is removed.");
   }
 

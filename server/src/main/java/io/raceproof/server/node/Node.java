@@ -16,6 +16,7 @@ import io.raceproof.protocol.cluster.ReaderRegistry;
 import io.raceproof.protocol.cluster.ReplayQueue;
 import io.raceproof.protocol.cluster.Role;
 import io.raceproof.protocol.cluster.StatusSource;
+import io.raceproof.protocol.cluster.WebhookState;
 import io.raceproof.protocol.concurrent.DaemonThreads;
 import io.raceproof.protocol.concurrent.PeriodicTask;
 import io.raceproof.protocol.io.PrivateFiles;
@@ -94,6 +95,9 @@ public final class Node implements AutoCloseable {
     ControlClient control =
         new ControlClient(
             client, options.controllers().stream().map(Voter::address).toList(), controller);
+    if (controller != null) {
+      startWebhook(controller, control);
+    }
     NodeReporter reporter =
         new NodeReporter(
             options, control.createProxy(NodeRegistry.class, Duration.ZERO), configuration);
@@ -149,7 +153,15 @@ public final class Node implements AutoCloseable {
             client,
             configuration::getConfiguration);
     components.push(controller);
-    WebhookSender sender = new WebhookSender(options.member().apiUrl(), Clock.systemUTC());
+    return controller;
+  }
+
+  private void startWebhook(Controller controller, ControlClient control) {
+    WebhookSender sender =
+        new WebhookSender(
+            options.member().apiUrl(),
+            control.createProxy(WebhookState.class, Duration.ZERO),
+            Clock.systemUTC());
     SilenceAnnouncer silences = new SilenceAnnouncer(sender, Clock.systemUTC());
     components.push(
         PeriodicTask.start(
@@ -169,7 +181,6 @@ public final class Node implements AutoCloseable {
                         configuration::getConfiguration));
               }
             }));
-    return controller;
   }
 
   private void startCollector(NodeClient client, ControlClient control) throws IOException {

@@ -43,7 +43,7 @@ final class SilenceAnnouncer {
   void announceIfDue(ServerConfiguration.Webhook webhook, StatusSource source, Instant clusterTime)
       throws IOException {
     Instant now = clock.instant();
-    if (now.isBefore(nextCheckAt) || !sender.mayPost()) {
+    if (now.isBefore(nextCheckAt) || !sender.mayPost(webhook)) {
       return;
     }
     nextCheckAt = now.plus(CHECK_INTERVAL);

@@ -3,6 +3,8 @@ package io.raceproof.server.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.raceproof.protocol.cluster.FindingStore;
+import io.raceproof.protocol.cluster.WebhookState;
+import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.finding.Finding;
 import io.raceproof.protocol.finding.Severity;
 import io.raceproof.protocol.json.Json;
@@ -46,17 +48,20 @@ final class WebhookSender {
   private static final Duration MAX_RETRY_AFTER = Duration.ofHours(1);
 
   private final String apiUrl;
+  private final WebhookState state;
   private final InstantSource clock;
   private final Map<String, Retry> retries = new HashMap<>();
   private @Nullable HttpClient client;
   private Instant nextPostAt = Instant.MIN;
+  private long lastUrlHash;
 
   private record Retry(long delaySeconds, Instant dueAt) {}
 
   /** Slack shows {@code text} and ignores the other fields. */
   private record Payload(String text, String url, Finding finding) {}
 
-  WebhookSender(String apiUrl, InstantSource clock) {
+  WebhookSender(String apiUrl, WebhookState state, InstantSource clock) {
+    this.state = state;
     this.apiUrl = apiUrl;
     this.clock = clock;
   }
@@ -72,12 +77,12 @@ final class WebhookSender {
             .toList();
     retries.keySet().retainAll(findings.stream().map(Finding::id).collect(Collectors.toSet()));
     for (Finding finding : findings) {
-      if (!mayPost()) {
-        return;
-      }
       Retry retry = retries.get(finding.id());
       if (retry != null && clock.instant().isBefore(retry.dueAt())) {
         continue;
+      }
+      if (!mayPost(webhook)) {
+        return;
       }
       try {
         postFinding(webhook, finding);
@@ -100,12 +105,14 @@ final class WebhookSender {
   private void postFinding(ServerConfiguration.Webhook webhook, Finding finding)
       throws IOException {
     String url = getBaseUrl(webhook) + "/findings/" + finding.id();
+    long announcementCount = state.countAnnouncements(finding.id());
     postPayload(
         webhook,
         finding.id()
             + "@"
             + finding.confirmedAt()
-            + (finding.severity() == Severity.LOW ? "-low" : ""),
+            + (finding.severity() == Severity.LOW ? "-low" : "")
+            + (announcementCount == 0 ? "" : "-" + announcementCount),
         new Payload(formatText(finding, url), url, finding));
   }
 
@@ -113,8 +120,15 @@ final class WebhookSender {
     return webhook.publicUrl().isEmpty() ? apiUrl : webhook.publicUrl();
   }
 
-  boolean mayPost() {
-    return !clock.instant().isBefore(nextPostAt);
+  /** The stored delay may be a former leader's. No delay applies to another receiver. */
+  boolean mayPost(ServerConfiguration.Webhook webhook) throws IOException {
+    long urlHash = hashUrl(webhook);
+    return (urlHash != lastUrlHash || !clock.instant().isBefore(nextPostAt))
+        && state.getPostDelay(urlHash).isZero();
+  }
+
+  private static long hashUrl(ServerConfiguration.Webhook webhook) {
+    return Hashing.hashText(webhook.url().toString());
   }
 
   /** Requires {@link #mayPost}. Throws unless the response has a 2xx status. */
@@ -140,17 +154,21 @@ final class WebhookSender {
               .connectTimeout(REQUEST_TIMEOUT)
               .build();
     }
+    Duration delay = Duration.ZERO;
     try {
       HttpResponse<InputStream> response =
           client.send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
       response.body().close();
-      Duration delay =
+      delay =
           response
               .headers()
               .firstValue("Retry-After")
               .map(this::parseRetryAfter)
+              .map(requested -> Collections.min(List.of(requested, MAX_RETRY_AFTER)))
               .orElse(Duration.ZERO);
-      nextPostAt = clock.instant().plus(Collections.min(List.of(delay, MAX_RETRY_AFTER)));
+      if (delay.compareTo(MIN_POST_INTERVAL) > 0) {
+        state.savePostDelay(hashUrl(webhook), delay);
+      }
       if (response.statusCode() / 100 != 2) {
         throw new IOException("HTTP status " + response.statusCode());
       }
@@ -159,7 +177,8 @@ final class WebhookSender {
       throw new InterruptedIOException("interrupted during a webhook request");
     } finally {
       // A post without a response counts toward the receiver's rate limit too.
-      nextPostAt = Collections.max(List.of(nextPostAt, clock.instant().plus(MIN_POST_INTERVAL)));
+      nextPostAt = clock.instant().plus(Collections.max(List.of(delay, MIN_POST_INTERVAL)));
+      lastUrlHash = hashUrl(webhook);
     }
   }
 

@@ -13,6 +13,7 @@ import io.raceproof.protocol.cluster.NodeRegistry;
 import io.raceproof.protocol.cluster.ReaderRegistry;
 import io.raceproof.protocol.cluster.ReplayQueue;
 import io.raceproof.protocol.cluster.StatusSource;
+import io.raceproof.protocol.cluster.WebhookState;
 import io.raceproof.protocol.codec.FormatException;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.protocol.json.SharedValueJson;
@@ -47,7 +48,8 @@ public record ControlMethod(Method method) {
               NodeRegistry.class,
               ReaderRegistry.class,
               ReplayQueue.class,
-              StatusSource.class)
+              StatusSource.class,
+              WebhookState.class)
           .flatMap(type -> Stream.of(type.getMethods()))
           .collect(Collectors.toUnmodifiableMap(Method::getName, ControlMethod::new));
 

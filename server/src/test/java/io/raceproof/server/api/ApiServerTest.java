@@ -26,6 +26,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -129,6 +130,32 @@ class ApiServerTest {
     Files.writeString(
         files.getFile(bundle), sendRequest(node.createRequest(path + "/startup-calls")).body());
     assertThat(files.restoreCalls(bundle).proof()).isEqualTo(proof.markRedacted());
+  }
+
+  @Test
+  void repeatedDeletionSucceedsOnlyWithTheSameRequestId() throws Exception {
+    String path = "/api/v1/findings/" + getJson("/api/v1/findings").get(0).get("id").asText();
+    String deletion = path + "?request_id=first";
+    assertThat(sendRequest(node.createRequest(deletion).DELETE()).statusCode()).isEqualTo(204);
+    node.close();
+    node = new TestNode(directory, null);
+    node.seeder.store.listUnannouncedFindings();
+
+    assertThat(sendRequest(node.createRequest(deletion).DELETE()).statusCode()).isEqualTo(204);
+    assertError(node.createRequest(path + "?request_id=second").DELETE(), 404, "no finding");
+    assertError(node.createRequest(path + "0?request_id=first").DELETE(), 404, "no finding");
+    assertError(node.createRequest(path).DELETE(), 404, "no finding");
+  }
+
+  @Test
+  void deletionAnswersOnceNoEarlierWitnessCanRepresentANewOccurrence() throws Exception {
+    String path = "/api/v1/findings/" + getJson("/api/v1/findings").get(0).get("id").asText();
+    long startNanos = System.nanoTime();
+
+    assertThat(sendRequest(node.createRequest(path).DELETE()).statusCode()).isEqualTo(204);
+
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThan(Duration.ofSeconds(2));
   }
 
   @Test
@@ -257,6 +284,31 @@ class ApiServerTest {
     assertThat(Json.MAPPER.readTree(accepted.body()).get("text").asText())
         .startsWith("Race confirmed: &lt;!channel&gt; ended")
         .contains(node.url + "/findings/rp-");
+  }
+
+  @Test
+  void postAfterASuppressionHasANewDeliveryId() throws Exception {
+    List<String> deliveryIds = new CopyOnWriteArrayList<>();
+    try (StubServer receiver =
+        new StubServer(
+            exchange -> {
+              deliveryIds.add(exchange.getRequestHeaders().getFirst("Raceproof-Delivery"));
+              exchange.sendResponseHeaders(deliveryIds.size() == 2 ? 500 : 200, -1);
+            })) {
+      for (String suppressions : List.of("[]", "[{keys: 'stock:*', reason: known}]", "[]")) {
+        PrivateFiles.writeFile(
+            node.configurationFile,
+            ("suppressions: " + suppressions + "\nwebhook: {url: '" + receiver.url + "'}")
+                .getBytes(UTF_8));
+        sendRequest(createPost("/api/v1/configuration/reload", ""));
+        await()
+            .atMost(TestNode.TIMEOUT)
+            .until(() -> node.seeder.store.listUnannouncedFindings().isEmpty());
+      }
+    }
+
+    assertThat(deliveryIds).hasSize(3);
+    assertThat(deliveryIds.get(2)).isEqualTo(deliveryIds.get(1)).isNotEqualTo(deliveryIds.get(0));
   }
 
   private void assertError(HttpRequest.Builder request, int status, String message)

@@ -2,11 +2,15 @@ package io.raceproof.server.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpHandler;
 import io.raceproof.server.testing.StubServer;
 import java.io.IOException;
 import java.util.List;
+import java.util.NoSuchElementException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class ApiOptionsTest {
@@ -21,6 +25,33 @@ class ApiOptionsTest {
       api.addresses = List.of(isolated.url);
       assertThatThrownBy(() -> api.fetchResource("findings"))
           .hasMessage("the controllers have no leader");
+    }
+  }
+
+  @Test
+  void removalSucceedsIfAnAttemptWithoutAResponseHasRemovedTheNode() throws IOException {
+    AtomicBoolean listed = new AtomicBoolean(true);
+    HttpHandler handler =
+        exchange -> {
+          String body = listed.get() ? "{\"nodes\": [{\"id\": \"c3\"}]}" : "{\"nodes\": []}";
+          int status = 200;
+          if (exchange.getRequestURI().getPath().equals("/openapi.yaml")) {
+            body = "title: Raceproof";
+          } else if (exchange.getRequestMethod().equals("DELETE")) {
+            body = "{\"error\": \"the removal failed\"}";
+            status = listed.getAndSet(false) ? 503 : 404;
+          }
+          exchange.sendResponseHeaders(status, 0);
+          exchange.getResponseBody().write(body.getBytes(UTF_8));
+        };
+    try (StubServer first = new StubServer(handler);
+        StubServer second = new StubServer(handler)) {
+      ApiOptions api = new ApiOptions();
+      api.addresses = List.of(first.url, second.url);
+
+      assertThatNoException().isThrownBy(() -> new NodesCommand().removeNode("c3", api));
+      assertThatThrownBy(() -> new NodesCommand().removeNode("c3", api))
+          .isInstanceOf(NoSuchElementException.class);
     }
   }
 

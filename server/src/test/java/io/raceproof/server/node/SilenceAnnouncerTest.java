@@ -27,7 +27,8 @@ class SilenceAnnouncerTest {
   private Instant now = LAST_SEAL;
   private final SilenceAnnouncer announcer =
       new SilenceAnnouncer(
-          new WebhookSender("http://node", this::getSystemTime), this::getSystemTime);
+          new WebhookSender("http://node", new EmptyWebhookState(), this::getSystemTime),
+          this::getSystemTime);
 
   @Test
   void announcesALastingSilenceUntilItIsAccepted() throws IOException {

@@ -9,7 +9,6 @@ import io.raceproof.server.config.ServerConfiguration;
 import io.raceproof.server.rpc.ApiError;
 import io.raceproof.server.testing.StubServer;
 import io.raceproof.server.testing.TestNode;
-import io.raceproof.testsupport.KnownBug;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -29,16 +28,15 @@ class WebhookSenderTest {
   void postWithoutAResponseDelaysTheNext() throws IOException {
     try (StubServer receiver = new StubServer(exchange -> exchange.close())) {
       var webhook = new ServerConfiguration.Webhook(URI.create(receiver.url), "", "", Severity.LOW);
-      WebhookSender sender = new WebhookSender("http://node", () -> START);
+      WebhookSender sender = new WebhookSender("http://node", new EmptyWebhookState(), () -> START);
 
       assertThatThrownBy(() -> sender.postPayload(webhook, "id", new ApiError("payload")))
           .isInstanceOf(IOException.class);
-      assertThat(sender.mayPost()).isFalse();
+      assertThat(sender.mayPost(webhook)).isFalse();
     }
   }
 
   @Test
-  @KnownBug("webhook-retry-after")
   void newLeaderWaitsForRetryAfter(@TempDir Path directory) throws IOException {
     AtomicLong postCount = new AtomicLong();
     try (TestNode node = new TestNode(directory, null);
@@ -52,11 +50,16 @@ class WebhookSenderTest {
       node.seeder.addReport("stock:1");
       var webhook = new ServerConfiguration.Webhook(URI.create(receiver.url), "", "", Severity.LOW);
 
-      new WebhookSender(node.url, () -> START).announceFindings(webhook, node.seeder.store);
-      new WebhookSender(node.url, () -> START.plusSeconds(5))
+      new WebhookSender(node.url, node.seeder.webhookState, () -> START)
           .announceFindings(webhook, node.seeder.store);
+      WebhookSender successor =
+          new WebhookSender(node.url, node.seeder.webhookState, () -> START.plusSeconds(5));
+      successor.announceFindings(webhook, node.seeder.store);
 
       assertThat(postCount).hasValue(1);
+      URI otherUrl = URI.create(receiver.url + "/other");
+      assertThat(successor.mayPost(new ServerConfiguration.Webhook(otherUrl, "", "", Severity.LOW)))
+          .isTrue();
     }
   }
 
@@ -83,7 +86,8 @@ class WebhookSenderTest {
       FindingStore store = node.seeder.store;
       var webhook = new ServerConfiguration.Webhook(URI.create(receiver.url), "", "", Severity.LOW);
       WebhookSender sender =
-          new WebhookSender(node.url, () -> START.plusMillis(elapsedMillis.get()));
+          new WebhookSender(
+              node.url, new EmptyWebhookState(), () -> START.plusMillis(elapsedMillis.get()));
 
       do {
         sender.announceFindings(webhook, store);

@@ -5,6 +5,7 @@ import io.raceproof.protocol.cluster.FindingStore;
 import io.raceproof.protocol.cluster.PackedCandidate;
 import io.raceproof.protocol.cluster.ReplayInputs;
 import io.raceproof.protocol.cluster.ReplayQueue;
+import io.raceproof.protocol.cluster.WebhookState;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.MissingEvidence;
 import io.raceproof.server.rpc.ControlClient;
@@ -19,6 +20,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /** Stores findings through the control RPC, acting as a collector and a sandbox worker. */
 public final class FindingSeeder {
   public final FindingStore store;
+  public final WebhookState webhookState;
   private final CandidateSink sink;
   private final ReplayQueue queue;
   private final AtomicLong signatures = new AtomicLong();
@@ -28,6 +30,7 @@ public final class FindingSeeder {
         new ControlClient(
             new NodeClient(credentials, TokenKind.PEER), List.of(controllerUrls), null);
     store = control.createProxy(FindingStore.class, TestNode.TIMEOUT);
+    webhookState = control.createProxy(WebhookState.class, TestNode.TIMEOUT);
     sink = control.createProxy(CandidateSink.class, TestNode.TIMEOUT);
     queue = control.createProxy(ReplayQueue.class, TestNode.TIMEOUT);
   }
