@@ -150,6 +150,23 @@ def run_delete_clock_ahead(cluster, control):
 
 
 @register_case
+def run_recurrence_after_delete(cluster, control):
+    """Repeats a reported race just before its deletion and once just after it. Control: only after it."""
+    cluster.start_standard()
+    cluster.polling = False
+    for word in ("gg", "gh", "gi", "gj"):
+        pattern, = cluster.plant_races(1, words=[word])
+        require(wait_until(lambda: get_state(cluster, pattern) == "confirmed", 120), "the first race was not reported")
+        finding_id = cluster.find_finding(pattern)["id"]
+        for index in range(0 if control else 3):
+            cluster.plant_races(1, words=[word])
+        require(cluster.send_request(cluster.ports["c1"], "DELETE", f"/api/v1/findings/{finding_id}", timeout=30)[0] == 204, "delete failed")
+        cluster.plant_races(1, words=[word])
+        if not wait_until(lambda: get_state(cluster, pattern) == "confirmed", 120):
+            return cluster.add_violation(f"the recurrence on {pattern} has no report")
+
+
+@register_case
 def run_reopened_stays_low(cluster, control):
     """Declares a low report's keys `business` after a fix and a rollback. Control: the build never changes."""
     cluster.start_separate(1, 2)
