@@ -79,7 +79,7 @@ class AnnouncementsTest {
 
   @Test
   void postDelaySurvivesASnapshotAndEnds() throws IOException {
-    leader.getService(WebhookState.class).savePostDelay(7, Duration.ofSeconds(600));
+    leader.getService(WebhookState.class).savePostDelay(7, Duration.ofMinutes(10));
     ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
     leader.state.writeSnapshot(snapshot);
     leader.state.readSnapshot(new ByteArrayInputStream(snapshot.toByteArray()));
@@ -99,7 +99,7 @@ class AnnouncementsTest {
     earlier.getService(FindingStore.class).markAnnounced(id);
     WebhookState webhook = earlier.getService(WebhookState.class);
     int commandCount = earlier.log.size();
-    webhook.savePostDelay(7, Duration.ofSeconds(600));
+    webhook.savePostDelay(7, Duration.ofMinutes(10));
     assertThat(earlier.log).hasSize(commandCount);
     assertThat(webhook.countAnnouncements(id)).isZero();
 
