@@ -1,5 +1,6 @@
 package io.raceproof.oracle;
 
+import io.raceproof.protocol.event.Event;
 import io.raceproof.oracle.experiment.Experiment;
 import io.raceproof.oracle.experiment.Laboratory;
 import io.raceproof.oracle.experiment.Probe;
@@ -32,6 +33,8 @@ final class ModelLaboratory implements Laboratory {
   private final boolean withPages;
   private final List<List<Integer>> interleavings = new ArrayList<>();
   private final Map<Resource, List<Reader>> readers = new HashMap<>();
+  private final Map<String, List<Reader>> readersByPattern = new HashMap<>();
+  private List<String> sortFields = List.of();
 
   ModelLaboratory(
       Map<String, String> seed, List<ModelScenario.Request> requests, boolean withPages) {
@@ -102,7 +105,7 @@ final class ModelLaboratory implements Laboratory {
                 ? List.of(
                     createReader(
                         ModelScenario.PAGE_PREFIX, client -> String.valueOf(client.get(key.key()))))
-                : List.of());
+                : readersByPattern.getOrDefault(getPattern(key), List.of()));
   }
 
   /** Makes each of {@code handlers} a POST endpoint that reads {@code key}. */
@@ -116,6 +119,13 @@ final class ModelLaboratory implements Laboratory {
   void setPage(String key, Function<ModelClient, String> handler) {
     readers.put(
         ModelStore.toResource(key), List.of(createReader(ModelScenario.PAGE_PREFIX, handler)));
+  }
+
+  /** Gives all keys with the pattern of {@code key} a GET endpoint that shows {@code key}. */
+  void setPatternPage(String key) {
+    readersByPattern.put(
+        KeyPattern.inferPattern(key),
+        List.of(createReader(ModelScenario.PAGE_PREFIX, client -> String.valueOf(client.get(key)))));
   }
 
   /** Makes {@code handler} the only reader of {@code key}, as a job that runs every second. */
@@ -140,6 +150,16 @@ final class ModelLaboratory implements Laboratory {
   @Override
   public String getPattern(Resource key) {
     return KeyPattern.inferPattern(key.key());
+  }
+
+  @Override
+  public List<String> listSortFields(Event query) {
+    return sortFields;
+  }
+
+  /** Makes every query sort by {@code fields}. */
+  void setSortFields(List<String> fields) {
+    sortFields = fields;
   }
 
   private ModelStore createStore() {

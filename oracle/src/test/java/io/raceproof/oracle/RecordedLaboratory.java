@@ -1,5 +1,6 @@
 package io.raceproof.oracle;
 
+import io.raceproof.protocol.event.Event;
 import io.raceproof.oracle.experiment.Experiment;
 import io.raceproof.oracle.experiment.Laboratory;
 import io.raceproof.oracle.experiment.Reader;
@@ -59,6 +60,11 @@ final class RecordedLaboratory implements Laboratory {
   @Override
   public List<String> findPathParameters() {
     return record.pathParameters();
+  }
+
+  @Override
+  public List<String> listSortFields(Event query) {
+    return List.of();
   }
 
   @Override

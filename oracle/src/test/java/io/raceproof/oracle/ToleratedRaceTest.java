@@ -1,5 +1,7 @@
 package io.raceproof.oracle;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import io.raceproof.oracle.outcome.Tokens;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.config.Declarations;
@@ -175,6 +177,134 @@ class ToleratedRaceTest {
         new ModelLaboratory(Map.of("unread:c7", "1"), List.of(request, request), false),
         List.of(),
         reported);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"every, false", "first, true", "withFee, true"})
+  void secondBatchIsDoubtedIfItsSettlementSendsTheSameTotal(String settlement, boolean reported) {
+    ModelLaboratory laboratory =
+        createLaboratory(
+            Map.of(),
+            (client, user) -> {
+              String batches = client.get("batches:c7");
+              long total = user.equals("u17") ? 1200 : 1900;
+              if (batches != null) {
+                total += parseElements(batches).stream().mapToLong(Long::parseLong).sum();
+                client.delete("batches:c7");
+              }
+              client.append("batches:c7", Long.toString(total));
+              return "ok";
+            });
+    setReader(
+        laboratory,
+        "batches:c7",
+        client -> {
+          parseElements(client.get("batches:c7")).stream()
+              .limit(settlement.equals("first") ? 1 : 2)
+              .map(total -> Long.parseLong(total) + (settlement.equals("withFee") ? 30 : 0))
+              .forEach(total -> client.post("/charges", "{\"amount\":" + total + "}", ""));
+          return "ok";
+        });
+
+    assertVerdict(laboratory, List.of(), reported);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"event, false", "'', true"})
+  void rewoundCheckpointIsDoubtedIfRedeliveryIsIdempotent(String keyPrefix, boolean reported) {
+    ModelLaboratory laboratory =
+        createLaboratory(
+            Map.of("checkpoint:c7", "0"),
+            (client, user) -> {
+              long start = client.getNumber("checkpoint:c7");
+              long end = Math.min(2, start + (user.equals("u17") ? 1 : 5));
+              for (long offset = start + 1; offset <= end; offset++) {
+                client.post(
+                    "/charges",
+                    "{\"account\":\"c7\",\"event\":" + offset + "}",
+                    keyPrefix.isEmpty() ? "" : keyPrefix + offset);
+              }
+              if (end > start) {
+                client.set("checkpoint:c7", end);
+              }
+              return "ok";
+            });
+
+    assertVerdict(laboratory, List.of(), reported);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"u17", "u28"})
+  void lostMaximumIsReportedAlthoughOneRepeatRestoresIt(String highestBidder) {
+    ModelLaboratory laboratory =
+        createLaboratory(
+            Map.of("bid:c7", "100"),
+            (client, user) -> {
+              long bid = user.equals(highestBidder) ? 900 : 500;
+              if (client.getNumber("bid:c7") < bid) {
+                client.set("bid:c7", bid);
+              }
+              return "ok";
+            });
+
+    assertVerdict(laboratory, List.of(), /* reported= */ true);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, false, false", "true, true, true", "false, false, true"})
+  void orphanIsDoubtedIfOtherCodeRemovesItUnseen(boolean removed, boolean shown, boolean reported) {
+    ModelLaboratory laboratory =
+        createLaboratory(
+            Map.of("listing:c7", "active"),
+            (client, user) -> {
+              if (user.equals("u17")) {
+                client.delete("listing:c7");
+                client.delete("watchers:c7");
+              } else if (client.get("listing:c7") != null) {
+                client.set("watchers:c7", user);
+              }
+              return "ok";
+            });
+    setReader(
+        laboratory,
+        "listing:c7",
+        client -> {
+          if (client.get("listing:c7") != null) {
+            client.get("watchers:c7");
+          } else if (removed) {
+            client.delete("watchers:c7");
+          }
+          return "ok";
+        });
+    if (shown) {
+      laboratory.setPage("watchers:c7", client -> String.valueOf(client.get("watchers:c7")));
+    }
+
+    assertVerdict(laboratory, List.of(), reported);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"clock author, false", "clock, true", "author clock, true", "clock thread, true"})
+  void sharedNumberIsDoubtedIfAReaderBreaksItsTie(String sortFields, boolean reported) {
+    ModelLaboratory laboratory =
+        createLaboratory(
+            Map.of("clock:c7", "40"),
+            (client, user) -> {
+              long clock = client.getNumber("clock:c7") + 1;
+              client.increment("clock:c7", 1);
+              String key = "notes:c7:" + client.createRandom().nextInt(100_000, 1_000_000);
+              client.set(key + "#clock", clock);
+              client.set(key + "#author", user);
+              return "{\"clock\":" + clock + "}";
+            });
+    laboratory.setPatternPage("notes:c7:100000");
+    laboratory.setSortFields(List.of(sortFields.split(" ", -1)));
+
+    assertVerdict(laboratory, List.of(), reported);
+  }
+
+  private static List<String> parseElements(String list) {
+    return list == null ? List.of() : Tokens.streamWords(list).toList();
   }
 
   private static ModelLaboratory createLaboratory(

@@ -107,7 +107,7 @@ public record Decisions(Comparison comparison) {
         .findFirst();
   }
 
-  private boolean decidesOtherwise(Probes.BoundProbe probe, Observation reference) {
+  boolean decidesOtherwise(Probes.BoundProbe probe, Observation reference) {
     // A read-only request that fills a cache accepts nothing.
     boolean mayAccept = !Messages.hasSafeMethod(probe.root());
     return new Probes(comparison)

@@ -1,5 +1,10 @@
 package io.raceproof.oracle.harm;
 
+import io.raceproof.oracle.consequence.Decisions;
+import io.raceproof.oracle.outcome.Leaf;
+import io.raceproof.protocol.run.StoreState;
+import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.event.Site;
 import io.raceproof.oracle.anomaly.Comparison;
 import io.raceproof.oracle.anomaly.Inputs;
 import io.raceproof.oracle.experiment.Experiment;
@@ -43,6 +48,51 @@ record SharedValues(Comparison comparison) {
   /** Whether the value recurs, and each later request gets another than its predecessor. */
   boolean holdsRotatingValue(Cell cell) {
     return listSharedValues(cell).stream().anyMatch(this::isRotating);
+  }
+
+  /**
+   * Finds a reader that sorts by the value, and then by fields that tell its records apart. It
+   * expects equal values, as of a logical clock or a list position.
+   */
+  Optional<Site> findTieBreaker(Cell cell) {
+    Resource key = comparison.findConcreteKey(cell);
+    return listSharedValues(cell).stream()
+        .flatMap(
+            shared ->
+                comparison.getLaboratory().findReaders(key).stream()
+                    .flatMap(reader -> reader.trace().events().stream())
+                    .filter(query -> breaksTie(query, key, shared.value)))
+        .map(Event::site)
+        .findFirst()
+        .filter(site -> new Decisions(comparison).findChangedDecision(List.of(cell)).isEmpty());
+  }
+
+  private boolean breaksTie(Event query, Resource key, String value) {
+    if (query.accesses().stream()
+        .noneMatch(access -> comparison.haveSamePattern(access.resource().withoutField(), key))) {
+      return false;
+    }
+    List<String> fields = comparison.getLaboratory().listSortFields(query);
+    List<List<String>> sortKeys =
+        comparison.getSuspect().getFinalState().entries().stream()
+            .filter(entry -> comparison.haveSamePattern(entry.key(), key))
+            .map(entry -> fields.stream().map(field -> getSortValue(entry, field)).toList())
+            .toList();
+    return IntStream.range(0, fields.size() - 1)
+        .mapToObj(
+            index ->
+                sortKeys.stream()
+                    .filter(sortKey -> sortKey.get(index).equals(value))
+                    .map(sortKey -> sortKey.subList(index + 1, fields.size()))
+                    .toList())
+        .anyMatch(tied -> tied.size() > 1 && Set.copyOf(tied).size() == tied.size());
+  }
+
+  private static String getSortValue(StoreState.Entry entry, String field) {
+    return Leaf.listAll(entry.value()).stream()
+        .filter(leaf -> leaf.field().equals(field))
+        .map(Leaf::value)
+        .collect(Collectors.joining(" "));
   }
 
   private boolean isRotating(SharedValue shared) {

@@ -1,5 +1,7 @@
 package io.raceproof.oracle.harm;
 
+import io.raceproof.oracle.consequence.SplitEffects;
+import io.raceproof.oracle.consequence.Convergence;
 import io.raceproof.oracle.Judgment;
 import io.raceproof.oracle.anomaly.Comparison;
 import io.raceproof.oracle.anomaly.Phrases;
@@ -17,11 +19,11 @@ public record ToleratedRaces(Comparison comparison, Violation violation) {
     if (violation.cells().isEmpty() || !violation.cells().stream().allMatch(Cell::isState)) {
       return Optional.empty();
     }
-    return Optional.of("the code that consumes that record neither decides otherwise nor fails")
-        .filter(objection -> !consequential && addsOnlyRecords())
+    return describeAddedRecords(consequential)
         .or(this::describeCooldown)
         .or(this::describeAbsorption)
         .or(this::describeRotation)
+.or(() -> describeConvergence(consequential))
         .map(
             objection ->
                 violation
@@ -30,29 +32,42 @@ public record ToleratedRaces(Comparison comparison, Violation violation) {
                     .doubt());
   }
 
-  /**
-   * Whether a stale read only adds or changes new records, which other code consumes. A check may
-   * just save work, and a page lists a tolerated duplicate like any other.
-   */
-  private boolean addsOnlyRecords() {
-    return (violation.kind() == Violation.Kind.DOUBLE_WIN
-            || violation.kind() == Violation.Kind.STALE_INPUT)
-        && violation.cells().stream().allMatch(this::isAddedRecord)
-        && comparison
-            .streamFullRuns()
-            .anyMatch(
-                serial -> comparison.listDifferences(serial).stream().allMatch(this::isAddedRecord))
-        && new AbsorbingReaders(comparison).hasConsumer(violation.cells().get(0))
-        && violation.cells().stream().noneMatch(new Probes(comparison)::breaksReader);
+  private Optional<String> describeAddedRecords(boolean consequential) {
+    AddedRecords records = new AddedRecords(comparison, violation);
+    if (!records.coverViolation()) {
+      return Optional.empty();
+    }
+    if (!consequential && records.haveConsumer()) {
+      return Optional.of("the code that consumes that record neither decides otherwise nor fails");
+    }
+    if (!consequential && records.logAtomicResults()) {
+      return Optional.of("that record may only log the result of an atomic step");
+    }
+    if (new DoubleWins(comparison, Refusal.listEscaped(comparison)).isAnswered()) {
+      return Optional.empty();
+    }
+    Cell cell = violation.cells().get(0);
+    return new SplitEffects(comparison)
+        .findReader(cell)
+        .map(site -> Phrases.describeSite(site) + " then sends the same total in more calls")
+        .or(
+            () ->
+                new SharedValues(comparison)
+                    .findTieBreaker(cell)
+                    .map(site -> Phrases.describeSite(site) + " sorts by that value and breaks the tie"));
   }
 
-  private boolean isAddedRecord(Cell cell) {
-    Observation suspect = comparison.getSuspect();
-    return cell.element() != null
-        && comparison.getSeed().getValue(cell) == null
-        && comparison
-            .streamFullRuns()
-            .allMatch(serial -> suspect.countElements(cell) >= serial.countElements(cell));
+  private Optional<String> describeConvergence(boolean consequential) {
+    Convergence convergence = new Convergence(comparison, violation.cells());
+    if (violation.kind() == Violation.Kind.OVERWRITTEN_UPDATE
+        && convergence.isRestoredByRedelivery()) {
+      return Optional.of("the next such request restores that, and causes no new effect");
+    }
+    return violation.edges().stream()
+        .findFirst()
+        .filter(edge -> !consequential)
+        .flatMap(edge -> convergence.findCleanup(edge.source().getKey()))
+        .map(site -> "no reader shows that, and " + Phrases.describeSite(site) + " removes it");
   }
 
   /** A check that refuses a repeat of one request guards more than a rate. */
@@ -94,7 +109,7 @@ public record ToleratedRaces(Comparison comparison, Violation violation) {
                     && violation.cells().stream()
                         .allMatch(
                             cell ->
-                                isAddedRecord(cell)
+                                new AddedRecords(comparison, violation).containsCell(cell)
                                     || comparison.getSuspect().agreesOn(cell, comparison.getSeed())
                                     || values.holdsRotatingValue(cell))
                     && comparison.listDifferences().stream().anyMatch(values::holdsRotatingValue));

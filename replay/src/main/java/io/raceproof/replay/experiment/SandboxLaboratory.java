@@ -1,5 +1,7 @@
 package io.raceproof.replay.experiment;
 
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventKind;
 import com.github.luben.zstd.Zstd;
 import io.raceproof.oracle.experiment.Experiment;
 import io.raceproof.oracle.experiment.Laboratory;
@@ -126,14 +128,15 @@ public final class SandboxLaboratory implements Laboratory {
         unused -> {
           List<Trace> traces = readerSource.findReaders(List.of(key));
           probes.addReaders(traces);
-          // Examples under several endpoints may run the same code.
+          // Examples under several endpoints may read alike, and only some act on the result.
           Set<List<List<CodeFrame>>> paths = new HashSet<>();
           return traces.stream()
               .filter(
                   trace ->
                       paths.add(
                           trace.events().stream()
-                              .filter(event -> !event.accesses().isEmpty())
+                              .filter(event -> !event.accesses().isEmpty()
+ || (event.kind() == EventKind.CALL && !Messages.hasSafeMethod(event)))
                               .map(event -> event.site().frames())
                               .distinct()
                               .toList()))
@@ -168,6 +171,13 @@ public final class SandboxLaboratory implements Laboratory {
   @Override
   public String getPattern(Resource key) {
     return patterns.computeIfAbsent(key, StoreDrivers::getPattern);
+  }
+
+  @Override
+  public List<String> listSortFields(Event query) {
+    return StoreDrivers.findStoreDriver(query.operation().protocol())
+        .map(driver -> driver.listSortFields(query))
+        .orElse(List.of());
   }
 
   /** Logs the trial as one line of compressed JSON, from which the recorded corpus is made. */

@@ -60,6 +60,11 @@ public interface StoreDriver extends ServerDriver {
   /** Returns the arguments of {@code command} that the server looks up or compares. */
   List<String> listTestedValues(Event command);
 
+  /** Returns the fields by which {@code query} sorts its result, the most significant first. */
+  default List<String> listSortFields(Event query) {
+    return List.of();
+  }
+
   /** Whether {@code command} waits until another client has added an element. */
   default boolean isBlockingRead(Event command) {
     return false;

@@ -1,5 +1,7 @@
 package io.raceproof.stores.sql.model;
 
+import net.sf.jsqlparser.statement.select.OrderByElement;
+import net.sf.jsqlparser.schema.Column;
 import static io.raceproof.stores.sql.model.Expressions.emptyIfNull;
 import static io.raceproof.stores.sql.model.Expressions.normalizeName;
 
@@ -36,6 +38,7 @@ final class ModelBuilder {
   private final Set<Trait> traits = EnumSet.noneOf(Trait.class);
   private final Set<String> virtualTables = new HashSet<>(Set.of("dual"));
   private @Nullable Operand limit;
+  private List<String> sortColumns = List.of();
 
   ScanBuilder addScan(Table table, Role role) {
     ScanBuilder scan = new ScanBuilder(scans.size(), table, role);
@@ -148,6 +151,7 @@ final class ModelBuilder {
         insertedRows,
         assignments,
         limit,
+        sortColumns,
         Set.copyOf(traits));
   }
 
@@ -186,6 +190,14 @@ final class ModelBuilder {
     }
     emptyIfNull(select.getOrderByElements())
         .forEach(element -> scope.addOrdering(element.getExpression()));
+    if (returned) {
+      sortColumns =
+          emptyIfNull(select.getOrderByElements()).stream()
+              .map(OrderByElement::getExpression)
+              .filter(Column.class::isInstance)
+              .map(column -> normalizeName(((Column) column).getColumnName()))
+              .toList();
+    }
     return selectList;
   }
 }

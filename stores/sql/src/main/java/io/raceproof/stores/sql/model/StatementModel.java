@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *     {@code #1} and so on
  * @param assignments the SET clause of an UPDATE or an upsert
  * @param limit the row limit, which is unknown if the statement skips rows; null for none
+ * @param sortColumns the plain columns of the result's ORDER BY clause
  */
 public record StatementModel(
     Kind kind,
@@ -24,10 +25,11 @@ public record StatementModel(
     List<List<Assignment>> insertedRows,
     List<Assignment> assignments,
     @Nullable Operand limit,
+    List<String> sortColumns,
     Set<Trait> traits) {
   public static StatementModel ofKind(Kind kind) {
     return new StatementModel(
-        kind, List.of(), List.of(), List.of(), List.of(), List.of(), null, Set.of());
+        kind, List.of(), List.of(), List.of(), List.of(), List.of(), null, List.of(), Set.of());
   }
 
   public TableScan getTarget() {

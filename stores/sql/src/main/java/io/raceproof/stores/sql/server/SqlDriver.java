@@ -174,6 +174,14 @@ public final class SqlDriver implements StoreDriver {
   }
 
   @Override
+  public List<String> listSortFields(Event query) {
+    return BoundStatement.decodeExecutions(query.operation()).stream()
+        .limit(1)
+        .flatMap(execution -> execution.model().sortColumns().stream())
+        .toList();
+  }
+
+  @Override
   public List<String> listAllocatedIds(Event event) {
     return BoundStatement.decodeExecutions(event.operation()).stream()
         .filter(execution -> execution.model().kind().isInsert())
