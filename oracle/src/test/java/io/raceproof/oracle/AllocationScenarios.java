@@ -38,6 +38,20 @@ final class AllocationScenarios {
                   client.set("ticket:" + user, won ? "issued" : "waiting");
                   return "ok";
                 }),
+        ModelScenario.createTwin("a second share code stays valid, and is also valid Base64")
+            .withRequests(
+                "/share?product=41&user=",
+                USERS,
+                (client, user) -> {
+                  String code = client.get("expiring:code:41");
+                  if (code == null) {
+                    code = "e2%04d5d".formatted(10 * client.createRandom().nextInt(1000) + 3);
+                    client.set("targets:41#" + code, "product");
+                    client.set("expiring:code:41", code);
+                  }
+                  return "{\"code\":\"" + code + "\"}";
+                })
+            .withPages(false),
         ModelScenario.createBug("one number for two invoices", Harm.STALE_CHECK)
             .withValue("sequence", 1000)
             .withRequests(

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Documents {
   private static final char BINARY_MARK = 0xfffd;
+  private static final Pattern JSON_START = Pattern.compile(BINARY_MARK + "?[{\\[]");
   private static final Pattern NULL_STRING = Pattern.compile("\\\\*null");
 
   private final NestingBudget budget = new NestingBudget();
@@ -47,7 +48,12 @@ public final class Documents {
       document = parseFormat(format, text, start, end);
       budget.exitDocument();
     }
-    return document == null ? new Document.Text(decodeText(text, start, end)) : document;
+    return document == null || (format == Format.BASE64 && isMalformedJson(document)) ? new Document.Text(decodeText(text, start, end)) : document;
+  }
+
+  /** A short random id may decode to bytes between brackets, and must still equal its other uses. */
+  private static boolean isMalformedJson(Document unwrapped) {
+    return unwrapped instanceof Document.Text content && JSON_START.matcher(content.text()).lookingAt();
   }
 
   private @Nullable Document parseFormat(Format format, byte[] text, int start, int end) {
