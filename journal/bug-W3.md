@@ -19,7 +19,7 @@
 | `rewoundcheckpoint` | A probe's calls were counted without the idempotency keys of the run before it | `Convergence` |
 | `danglingwatcher` | Code that only deletes a key is none of its readers | `Convergence` also tries the readers of the stale key |
 | `regionalgossip` | A true log of an atomic step's result counted as a stale write | `AddedRecords` |
-| `lamportnotes` | Its runs equal those of a duplicated invoice number | A query that breaks the tie raises a doubt |
+| `lamportnotes` | Its runs equal those of a duplicated invoice number | A query that breaks the tie raises a doubt. Readers with equal frames and other statements no longer count as one |
 
   One run of those eight flows then gave no report. The first test for redelivery lost set 2's `procurement`: a repeated purchase passed for the lost one. The serial value must now be that of one request alone.
 - **Still open.** The designs at the end of `docs/harms.md`.

@@ -1,12 +1,12 @@
 package io.raceproof.oracle;
 
-import io.raceproof.protocol.event.Event;
 import io.raceproof.oracle.experiment.Experiment;
 import io.raceproof.oracle.experiment.Laboratory;
 import io.raceproof.oracle.experiment.Probe;
 import io.raceproof.oracle.experiment.Reader;
 import io.raceproof.oracle.experiment.Subject;
 import io.raceproof.oracle.experiment.Trial;
+import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.event.Resource;
@@ -125,7 +125,8 @@ final class ModelLaboratory implements Laboratory {
   void setPatternPage(String key) {
     readersByPattern.put(
         KeyPattern.inferPattern(key),
-        List.of(createReader(ModelScenario.PAGE_PREFIX, client -> String.valueOf(client.get(key)))));
+        List.of(
+            createReader(ModelScenario.PAGE_PREFIX, client -> String.valueOf(client.get(key)))));
   }
 
   /** Makes {@code handler} the only reader of {@code key}, as a job that runs every second. */

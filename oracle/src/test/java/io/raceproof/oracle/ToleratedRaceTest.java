@@ -1,9 +1,8 @@
 package io.raceproof.oracle;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import io.raceproof.oracle.outcome.Tokens;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.raceproof.oracle.outcome.Tokens;
 import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.config.Dependency;
 import io.raceproof.protocol.config.Glob;
@@ -16,6 +15,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test has a design that tolerates its race, and the bugs that differ least from it. */
 class ToleratedRaceTest {
@@ -212,23 +212,23 @@ class ToleratedRaceTest {
   @ParameterizedTest
   @CsvSource({"event, false", "'', true"})
   void rewoundCheckpointIsDoubtedIfRedeliveryIsIdempotent(String keyPrefix, boolean reported) {
-    ModelLaboratory laboratory =
-        createLaboratory(
-            Map.of("checkpoint:c7", "0"),
-            (client, user) -> {
-              long start = client.getNumber("checkpoint:c7");
-              long end = Math.min(2, start + (user.equals("u17") ? 1 : 5));
-              for (long offset = start + 1; offset <= end; offset++) {
-                client.post(
-                    "/charges",
-                    "{\"account\":\"c7\",\"event\":" + offset + "}",
-                    keyPrefix.isEmpty() ? "" : keyPrefix + offset);
-              }
-              if (end > start) {
-                client.set("checkpoint:c7", end);
-              }
-              return "ok";
-            });
+    BiFunction<ModelClient, String, String> relay =
+        (client, user) -> {
+          long start = client.getNumber("checkpoint:c7");
+          long end = Math.min(2, start + (user.equals("u17") ? 1 : 5));
+          for (long offset = start + 1; offset <= end; offset++) {
+            client.post(
+                "/charges",
+                "{\"account\":\"c7\",\"event\":" + offset + "}",
+                keyPrefix.isEmpty() ? "" : keyPrefix + offset);
+          }
+          if (end > start) {
+            client.set("checkpoint:c7", end);
+          }
+          return "ok";
+        };
+    ModelLaboratory laboratory = createLaboratory(Map.of("checkpoint:c7", "0"), relay);
+    setReader(laboratory, "checkpoint:c7", client -> relay.apply(client, "u39"));
 
     assertVerdict(laboratory, List.of(), reported);
   }

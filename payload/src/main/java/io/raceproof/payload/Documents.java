@@ -48,12 +48,17 @@ public final class Documents {
       document = parseFormat(format, text, start, end);
       budget.exitDocument();
     }
-    return document == null || (format == Format.BASE64 && isMalformedJson(document)) ? new Document.Text(decodeText(text, start, end)) : document;
+    return document == null || (format == Format.BASE64 && isMalformedJson(document))
+        ? new Document.Text(decodeText(text, start, end))
+        : document;
   }
 
-  /** A short random id may decode to bytes between brackets, and must still equal its other uses. */
+  /**
+   * A short random id may decode to bytes between brackets, and must still equal its other uses.
+   */
   private static boolean isMalformedJson(Document unwrapped) {
-    return unwrapped instanceof Document.Text content && JSON_START.matcher(content.text()).lookingAt();
+    return unwrapped instanceof Document.Text content
+        && JSON_START.matcher(content.text()).lookingAt();
   }
 
   private @Nullable Document parseFormat(Format format, byte[] text, int start, int end) {

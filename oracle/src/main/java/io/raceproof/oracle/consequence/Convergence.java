@@ -1,8 +1,7 @@
 package io.raceproof.oracle.consequence;
 
-import java.util.Map;
-import io.raceproof.oracle.experiment.Probe;
 import io.raceproof.oracle.anomaly.Comparison;
+import io.raceproof.oracle.experiment.Probe;
 import io.raceproof.oracle.experiment.Reader;
 import io.raceproof.oracle.outcome.Cell;
 import io.raceproof.oracle.outcome.Observation;
@@ -10,6 +9,7 @@ import io.raceproof.oracle.outcome.OutsideCall;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.Site;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -24,9 +24,18 @@ public record Convergence(Comparison comparison, List<Cell> cells) {
    */
   public boolean isRestoredByRedelivery() {
     Probes probes = new Probes(comparison);
-    List<Probes.BoundProbe> repeats = comparison.streamActors()
- .flatMap(actor -> comparison.getSuspect().getBehavior(actor).findRoot().stream())
- .map(root -> new Probes.BoundProbe(new Probe(root.position().traceId(), Map.of()), root, /* own= */ true, null)).toList();
+    List<Probes.BoundProbe> repeats =
+        comparison
+            .streamActors()
+            .flatMap(actor -> comparison.getSuspect().getBehavior(actor).findRoot().stream())
+            .map(
+                root ->
+                    new Probes.BoundProbe(
+                        new Probe(root.position().traceId(), Map.of()),
+                        root,
+                        /* own= */ true,
+                        null))
+            .toList();
     return repeats.size() == comparison.listActors().size()
         && comparison
             .streamFullRuns()
@@ -43,8 +52,9 @@ public record Convergence(Comparison comparison, List<Cell> cells) {
                                         && restoresCells(repeat, serial))
                         && streamProbes()
                             .filter(probe -> !probe.own())
-                            .noneMatch(
-                                probe -> new Decisions(comparison).decidesOtherwise(probe, serial)));
+                            .filter(
+                                probe -> new Decisions(comparison).decidesOtherwise(probe, serial))
+                            .allMatch(probe -> restoresCells(probe, serial)));
   }
 
   /**
@@ -73,7 +83,9 @@ public record Convergence(Comparison comparison, List<Cell> cells) {
 
   /** If not, the cells accumulate, and a repeated request would be taken for the lost one. */
   private boolean endsAsSoloRun(Observation serial) {
-    return comparison.streamActors().map(comparison::getSoloRun)
+    return comparison
+        .streamActors()
+        .map(comparison::getSoloRun)
         .anyMatch(solo -> cells.stream().allMatch(cell -> solo.agreesOn(cell, serial)));
   }
 
@@ -113,7 +125,8 @@ public record Convergence(Comparison comparison, List<Cell> cells) {
                     comparison
                         .getObserver()
                         .observeMasked(before.toExperiment().withProbe(probe.probe()))
-                        .filter(after -> cells.stream().allMatch(cell -> after.agreesOn(cell, serial)))
+                        .filter(
+                            after -> cells.stream().allMatch(cell -> after.agreesOn(cell, serial)))
                         .isPresent());
   }
 

@@ -27,7 +27,8 @@ public record SplitEffects(Comparison comparison) {
           probes
               .streamProbes(
                   cell,
-                  reader -> reader.trace().findRootEntry().filter(Messages::hasSafeMethod).isEmpty())
+                  reader ->
+                      reader.trace().findRootEntry().filter(Messages::hasSafeMethod).isEmpty())
               .filter(probe -> !probe.own() && splitsTotal(probe, serial))
               .toList();
       if (!splitting.isEmpty()

@@ -1,19 +1,19 @@
 package io.raceproof.oracle.harm;
 
-import io.raceproof.oracle.consequence.Decisions;
-import io.raceproof.oracle.outcome.Leaf;
-import io.raceproof.protocol.run.StoreState;
-import io.raceproof.protocol.event.Resource;
-import io.raceproof.protocol.event.Site;
 import io.raceproof.oracle.anomaly.Comparison;
 import io.raceproof.oracle.anomaly.Inputs;
+import io.raceproof.oracle.consequence.Decisions;
 import io.raceproof.oracle.experiment.Experiment;
 import io.raceproof.oracle.experiment.Probe;
 import io.raceproof.oracle.outcome.Behavior;
 import io.raceproof.oracle.outcome.Cell;
+import io.raceproof.oracle.outcome.Leaf;
 import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.oracle.outcome.Tokens;
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.event.Site;
+import io.raceproof.protocol.run.StoreState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

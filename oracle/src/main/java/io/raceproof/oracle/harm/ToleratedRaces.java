@@ -1,14 +1,12 @@
 package io.raceproof.oracle.harm;
 
-import io.raceproof.oracle.consequence.SplitEffects;
-import io.raceproof.oracle.consequence.Convergence;
 import io.raceproof.oracle.Judgment;
 import io.raceproof.oracle.anomaly.Comparison;
 import io.raceproof.oracle.anomaly.Phrases;
 import io.raceproof.oracle.consequence.AbsorbingReaders;
-import io.raceproof.oracle.consequence.Probes;
+import io.raceproof.oracle.consequence.Convergence;
+import io.raceproof.oracle.consequence.SplitEffects;
 import io.raceproof.oracle.outcome.Cell;
-import io.raceproof.oracle.outcome.Observation;
 import java.util.List;
 import java.util.Optional;
 
@@ -23,7 +21,7 @@ public record ToleratedRaces(Comparison comparison, Violation violation) {
         .or(this::describeCooldown)
         .or(this::describeAbsorption)
         .or(this::describeRotation)
-.or(() -> describeConvergence(consequential))
+        .or(() -> describeConvergence(consequential))
         .map(
             objection ->
                 violation
@@ -54,7 +52,10 @@ public record ToleratedRaces(Comparison comparison, Violation violation) {
             () ->
                 new SharedValues(comparison)
                     .findTieBreaker(cell)
-                    .map(site -> Phrases.describeSite(site) + " sorts by that value and breaks the tie"));
+                    .map(
+                        site ->
+                            Phrases.describeSite(site)
+                                + " sorts by that value and breaks the tie"));
   }
 
   private Optional<String> describeConvergence(boolean consequential) {

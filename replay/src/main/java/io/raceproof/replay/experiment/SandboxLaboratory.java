@@ -1,7 +1,5 @@
 package io.raceproof.replay.experiment;
 
-import io.raceproof.protocol.event.Event;
-import io.raceproof.protocol.event.EventKind;
 import com.github.luben.zstd.Zstd;
 import io.raceproof.oracle.experiment.Experiment;
 import io.raceproof.oracle.experiment.Laboratory;
@@ -15,7 +13,7 @@ import io.raceproof.oracle.outcome.Behavior;
 import io.raceproof.oracle.outcome.Messages;
 import io.raceproof.oracle.outcome.Tokens;
 import io.raceproof.protocol.config.Declarations;
-import io.raceproof.protocol.event.CodeFrame;
+import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.Trace;
@@ -128,18 +126,7 @@ public final class SandboxLaboratory implements Laboratory {
         unused -> {
           List<Trace> traces = readerSource.findReaders(List.of(key));
           probes.addReaders(traces);
-          // Examples under several endpoints may read alike, and only some act on the result.
-          Set<List<List<CodeFrame>>> paths = new HashSet<>();
-          return traces.stream()
-              .filter(
-                  trace ->
-                      paths.add(
-                          trace.events().stream()
-                              .filter(event -> !event.accesses().isEmpty()
- || (event.kind() == EventKind.CALL && !Messages.hasSafeMethod(event)))
-                              .map(event -> event.site().frames())
-                              .distinct()
-                              .toList()))
+          return ReaderPaths.selectDistinct(traces).stream()
               .flatMap(
                   trace ->
                       trace

@@ -78,7 +78,7 @@ public record Execution(SqlStatement statement, StatementModel model, SqlResult 
             rows,
             model.assignments(),
             model.limit(),
-model.sortColumns(),
+            model.sortColumns(),
             model.traits()),
         result);
   }

@@ -1,7 +1,5 @@
 package io.raceproof.stores.sql.model;
 
-import net.sf.jsqlparser.statement.select.OrderByElement;
-import net.sf.jsqlparser.schema.Column;
 import static io.raceproof.stores.sql.model.Expressions.emptyIfNull;
 import static io.raceproof.stores.sql.model.Expressions.normalizeName;
 
@@ -17,10 +15,12 @@ import java.util.List;
 import java.util.Set;
 import net.sf.jsqlparser.expression.Expression;
 import net.sf.jsqlparser.expression.operators.relational.ExistsExpression;
+import net.sf.jsqlparser.schema.Column;
 import net.sf.jsqlparser.schema.Table;
 import net.sf.jsqlparser.statement.select.FromItem;
 import net.sf.jsqlparser.statement.select.Join;
 import net.sf.jsqlparser.statement.select.Limit;
+import net.sf.jsqlparser.statement.select.OrderByElement;
 import net.sf.jsqlparser.statement.select.ParenthesedFromItem;
 import net.sf.jsqlparser.statement.select.ParenthesedSelect;
 import net.sf.jsqlparser.statement.select.PlainSelect;
