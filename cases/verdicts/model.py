@@ -44,7 +44,7 @@ class Case:
             if "create" in self.handlers:
                 client.post(f"/{entity}/create", **{**bodies[0], "order": str(uuid.uuid4())})
             time.sleep(0.4)
-            replies = run_concurrently(*((self.delays[n % 2], partial(client.post, f"/{entity}/" + ("second" if n % 2 and "second" in self.handlers else "first"), **body))
+            replies = run_concurrently(*((self.delays[n % len(self.delays)], partial(client.post, f"/{entity}/" + ("second" if n % 2 and "second" in self.handlers else "first"), **body))
                                          for n, body in enumerate(bodies[:-1])))
             time.sleep(0.3)
             state = client.get(f"/{entity}/show") if "show" in self.handlers else None

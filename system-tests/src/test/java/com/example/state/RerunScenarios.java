@@ -2,10 +2,14 @@ package com.example.state;
 
 import com.example.scenario.ScenarioServer;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.Selector;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import redis.clients.jedis.Jedis;
+import redis.clients.jedis.params.SetParams;
 
 /**
  * Two races, of which the environment variable {@code BUILD} selects a variant. Arguments: the
@@ -21,6 +25,8 @@ public final class RerunScenarios {
   private static final long WORK_MILLIS = 120;
   private static final Set<String> USED_COUPONS = ConcurrentHashMap.newKeySet();
 
+  private static final AtomicInteger ACTIVE_REQUEST_COUNT = new AtomicInteger();
+
   private RerunScenarios() {}
 
   public static void main(String[] arguments) throws IOException {
@@ -35,6 +41,10 @@ public final class RerunScenarios {
               synchronized (RerunScenarios.class) {
                 redeemCoupon(redis, key);
               }
+            } else if (BUILD.startsWith("lock")) {
+              redeemUnderLock(redis, key);
+            } else if (BUILD.equals("backoff")) {
+              redeemAfterBackoff(redis, key);
             } else if (!BUILD.equals("idle")) {
               redeemCoupon(redis, key);
             }
@@ -48,6 +58,36 @@ public final class RerunScenarios {
     }
     Thread.sleep(WORK_MILLIS);
     redis.decr(key);
+  }
+
+  private static void redeemUnderLock(Jedis redis, String key) throws InterruptedException {
+    SetParams lease =
+        SetParams.setParams().nx().px(BUILD.equals("lock-expires") ? WORK_MILLIS / 4 : 600_000);
+    boolean locked = false;
+    for (int attempt = 0; attempt < 3 && !locked; attempt++) {
+      Thread.sleep(attempt);
+      locked = redis.set("lock:" + key, "held", lease) != null;
+    }
+    if (locked || BUILD.equals("lock-ignored")) {
+      redeemCoupon(redis, key);
+    }
+    if (locked || BUILD.equals("lock-released-by-loser")) {
+      redis.del("lock:" + key);
+    }
+  }
+
+  /** A request that overlaps another waits on a timer which the sandbox does not control. */
+  private static void redeemAfterBackoff(Jedis redis, String key) throws InterruptedException {
+    try (Selector selector = Selector.open()) {
+      if (ACTIVE_REQUEST_COUNT.incrementAndGet() > 1) {
+        selector.select(2000);
+      }
+      redeemCoupon(redis, key);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } finally {
+      ACTIVE_REQUEST_COUNT.decrementAndGet();
+    }
   }
 
   private static void redeemCoupon(Jedis redis, String key) throws InterruptedException {

@@ -125,7 +125,39 @@ final class Exploration {
         return new Verdict.Confirmed(proof.get());
       }
     }
+    if (!options.recordedBuild() && serialDoubt == null && clearance.findDoubt().isEmpty()) {
+      runPausedSchedules();
+    }
     return clearance.decideVerdict(runCount);
+  }
+
+  /** The new build may be faster than the recorded one, so a harm in these runs is only a doubt. */
+  private void runPausedSchedules() throws IOException {
+    CriticalSections sections =
+        new CriticalSections(new PathCoverage(plan, options.goal.rerunProof));
+    for (int actor : plan.listActors()) {
+      List<RunStep> operations = references.getResult(List.of(actor)).operations();
+      for (Schedule schedule : sections.listPausedSchedules(actor, operations)) {
+        RunResult suspect = executeSuspect(schedule);
+        if (suspect.feasible()) {
+          CriticalSections.findForeignRelease(suspect.run()).ifPresent(clearance::addDoubt);
+          var unused = judge.proveHarm(schedule, suspect);
+        }
+      }
+    }
+  }
+
+  /**
+   * A thread that waits on a real timer, as in a backoff on a saturated machine, looks blocked, and
+   * the search omits every schedule behind a block. So a block counts only if it recurs.
+   */
+  private RunResult executeSuspect(Schedule schedule) throws IOException {
+    RunResult first = runner.execute(schedule);
+    if (references.hasUnfinishedEntry(first)) {
+      return runner.execute(schedule);
+    }
+    RunResult second = first.blocked() ? runner.execute(schedule) : first;
+    return second.blocked() ? first : second;
   }
 
   private boolean followsPublishers(List<Integer> order) {
@@ -154,7 +186,7 @@ final class Exploration {
   private Optional<Proof> runSuspect(ScheduleSearch search, Schedule schedule) throws IOException {
     try {
 
-      RunResult suspect = runner.execute(schedule);
+      RunResult suspect = executeSuspect(schedule);
       search.addResult(schedule, suspect);
       operationCount += suspect.operations().size();
       if (suspect.feasible()) {

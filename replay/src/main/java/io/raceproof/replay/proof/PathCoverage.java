@@ -267,6 +267,15 @@ record PathCoverage(ReplayPlan plan, @Nullable Proof rerunProof) {
                         && repetition.test(event));
   }
 
+  /**
+   * Whether {@code event} is a declared effect, or accesses the contested key or one of the harm.
+   */
+  boolean isGuardedOperation(Event event) {
+    return isEffect(event)
+        || event.accesses().stream()
+            .anyMatch(access -> isGuardedKey(access.resource().withoutField()));
+  }
+
   private boolean isEffect(Event event) {
     return event.kind() == EventKind.CALL
         && Events.findDependencyKind(event, plan.declarations()) == Dependency.Kind.EFFECT;
@@ -278,18 +287,21 @@ record PathCoverage(ReplayPlan plan, @Nullable Proof rerunProof) {
 
   /** A fix may replace the contested key, if it still writes another key of the harm. */
   private Stream<Resource> streamGuardedWrites(Event event) {
-    List<String> harmedKeys = rerunProof == null ? List.of() : rerunProof.diagnosis().resources();
+
     return event.accesses().stream()
         .filter(access -> access.type().isWrite())
         .map(access -> access.resource().withoutField())
-        .filter(
-            key ->
-                plan.isContested(key.key())
-                    || harmedKeys.stream()
-                        .anyMatch(
-                            harmed ->
-                                StoreDrivers.getPattern(new Resource(key.store(), harmed, ""))
-                                    .equals(StoreDrivers.getPattern(key))));
+        .filter(this::isGuardedKey);
+  }
+
+  private boolean isGuardedKey(Resource key) {
+    List<String> harmedKeys = rerunProof == null ? List.of() : rerunProof.diagnosis().resources();
+    return plan.isContested(key.key())
+        || harmedKeys.stream()
+            .anyMatch(
+                harmed ->
+                    StoreDrivers.getPattern(new Resource(key.store(), harmed, ""))
+                        .equals(StoreDrivers.getPattern(key)));
   }
 
   /** A write by a third request between those of the actors may have admitted the later one. */

@@ -257,7 +257,11 @@ public final class Prover {
       }
       verdict = explorePlan(plan, options);
     }
-    return anomalous && pair && verdict.dismissesWitness() && needsUnlikelyOrder(plan, options)
+    // A read of one column and a write of another show no anomaly, and may do harm all the same.
+    return rerunProof == null
+            && pair
+            && verdict.dismissesWitness()
+            && needsUnlikelyOrder(plan, options)
         ? UNCERTAIN_OUTSIDE_ORDER
         : verdict;
   }

@@ -42,6 +42,24 @@ final class ReferenceRuns {
         .toList();
   }
 
+  /**
+   * Whether fewer requests, deliveries or jobs ended in {@code result} than in any serial order.
+   */
+  boolean hasUnfinishedEntry(RunResult result) {
+    return resultsByOrder.entrySet().stream()
+            .filter(serial -> serial.getKey().size() == result.run().actorOrder().size())
+            .mapToLong(serial -> countFinishedEntries(serial.getValue()))
+            .min()
+            .orElse(0)
+        > countFinishedEntries(result);
+  }
+
+  private static long countFinishedEntries(RunResult result) {
+    return result.run().steps().stream()
+        .filter(step -> step.execution() == RunStep.Execution.INJECTED)
+        .count();
+  }
+
   Stream<RunStep> streamSteps() {
     return resultsByOrder.values().stream().flatMap(result -> result.run().steps().stream());
   }

@@ -100,7 +100,9 @@ final class SuspectJudge {
     Judgment judgment = first.judgment();
     CheckedCounter.Limit limit = options.goal().limit();
     if (suspect.doubt() != null
-        && (options.recordedBuild() || !(judgment instanceof Judgment.Harmless))) {
+        && (options.recordedBuild()
+            || references.hasUnfinishedEntry(suspect)
+            || !(judgment instanceof Judgment.Harmless))) {
       clearance.addDoubt(suspect.doubt());
     } else if (judgment instanceof Judgment.Benign harmless) {
       clearance.addBenignRun(harmless.reason());
@@ -120,6 +122,12 @@ final class SuspectJudge {
     } else if (judgment instanceof Judgment.Harmful harmful && belongsToAnotherSignature(harmful)) {
       foreignHarms.add(first);
       clearance.addForeignHarm(harmful.diagnosis().resources().get(0));
+    } else if (judgment instanceof Judgment.Harmful harmful && !schedule.pause().isZero()) {
+      clearance.addDoubt(
+          new Verdict.Inconclusive(
+              "If a request works on the data for %d ms, as it did in production, its lease or the other's wait ends first: %s"
+                  .formatted(schedule.pause().toMillis(), harmful.diagnosis().summary()),
+              "lengthen the lease, and refuse a request that does not get the lock"));
     } else if (judgment instanceof Judgment.Harmful harmful
         && rejections.size() < MAX_REJECTION_COUNT) {
       return checkProof(reproduction.reproduceHarm(trial, first, harmful.diagnosis()));

@@ -35,6 +35,7 @@ final class MoveFinder {
   private final RecordedTimeouts timeouts;
   private final OutsideOrderCheck order;
   private final CallMoves calls;
+  private final PauseClock pause;
 
   /** The sleeps since the latest completed event, by the next step of their task. */
   private final Map<EventId, Integer> sleepCounts = new HashMap<>();
@@ -50,6 +51,7 @@ final class MoveFinder {
     plan = context.plan();
     deliveries = new Deliveries(context, log, schedule.actorOrder());
     timeouts = new RecordedTimeouts(context, log);
+    pause = new PauseClock(schedule, log, context.stores());
     order = new OutsideOrderCheck(context, schedule, log, deliveries, new BrokenEdges());
     entries = new EntryMoves(order);
     calls = new CallMoves(order, this::collectEvents);
@@ -129,7 +131,9 @@ final class MoveFinder {
         Move.Readiness ready =
             log.isDeferred(event) ? Move.Readiness.DEFERRED : Move.Readiness.READY;
         boolean futile =
-            (log.isSpinning(event) && !timeouts.isAbandonedLockAttempt(event))
+            (log.isSpinning(event)
+                    && !timeouts.isAbandonedLockAttempt(event)
+                    && !pause.allowsRetry(log.findActor(event)))
                 || !context.stores().canProceed(event.operation());
         moves.add(
             new Move(
@@ -151,6 +155,7 @@ final class MoveFinder {
     }
     moves.addAll(deliveries.listMoves(gates, order::getReadiness));
     removeBusyWaits(moves);
+    pause.findElapsedWait(gates, moves).map(this::createTimeoutMove).ifPresent(moves::add);
     boolean suspect = schedule.mode() == Schedule.Mode.SUSPECT;
     if (suspect
         ? moves.stream().allMatch(move -> move.readiness() == Move.Readiness.ORDERED)
@@ -159,14 +164,15 @@ final class MoveFinder {
           .findStalledWait(
               gates,
               timer -> moves.stream().noneMatch(move -> move.actor() == log.findActor(timer)))
-          .ifPresent(
-              timer ->
-                  moves.add(
-                      new Move(
-                          log.findActor(timer), Move.Readiness.READY, () -> releaseTimer(timer))));
+          .map(this::createTimeoutMove)
+          .ifPresent(moves::add);
     }
     orderAmbiguous |= OutsideOrderCheck.isOrderAmbiguous(moves);
     return moves;
+  }
+
+  private Move createTimeoutMove(Gate.Timer timer) {
+    return new Move(log.findActor(timer), Move.Readiness.READY, () -> releaseTimer(timer));
   }
 
   private Move.Readiness getReadiness(Gate.Timer timer) {
@@ -181,6 +187,7 @@ final class MoveFinder {
 
   private void releaseTimer(Gate.Timer timer) {
     sleepCounts.merge(new EventId(timer.traceId(), timer.path()), 1, Integer::sum);
+    pause.addReleasedTimer(timer);
     testbed.releaseGate(timer);
   }
 
@@ -226,6 +233,7 @@ final class MoveFinder {
         .stores()
         .prepareChoice(command.operation(), log.peekKey(command), recorded.orElse(null));
     timeouts.fireExpiriesBefore(command);
+    pause.prepareCommand(command);
     log.addRelease(command, RunStep.Execution.LIVE);
     lastReleasedId = command.getId();
     testbed.releaseGate(gate);

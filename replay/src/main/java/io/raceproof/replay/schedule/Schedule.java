@@ -2,6 +2,8 @@ package io.raceproof.replay.schedule;
 
 import io.raceproof.protocol.run.Perturbation;
 import io.raceproof.replay.plan.OutsideOrder;
+import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -12,19 +14,28 @@ import java.util.List;
  * @param perturbation which clock readings and random values are altered
  * @param alteredInputs whether an experiment has changed the seed or a request, so that a call gets
  *     its recorded reply whatever its arguments
+ * @param pause the time that passes for the other actors at the end of the first segment
  */
 public record Schedule(
     Mode mode,
     List<Segment> segments,
     List<Integer> actorOrder,
     Perturbation perturbation,
-    boolean alteredInputs) {
+    boolean alteredInputs,
+    Duration pause) {
   public Schedule(Mode mode, List<Segment> segments, List<Integer> actorOrder) {
-    this(mode, segments, actorOrder, Perturbation.NONE, false);
+    this(mode, segments, actorOrder, Perturbation.NONE, false, Duration.ZERO);
   }
 
   public Schedule withPerturbation(Perturbation replacement) {
-    return new Schedule(mode, segments, actorOrder, replacement, true);
+    return new Schedule(mode, segments, actorOrder, replacement, true, pause);
+  }
+
+  /** Returns the suspect schedule in which the other {@code actors} run after {@code segment}. */
+  public static Schedule ofPause(Segment segment, Duration pause, List<Integer> actors) {
+    List<Integer> order =
+        actors.stream().sorted(Comparator.comparing(actor -> actor == segment.actor())).toList();
+    return new Schedule(Mode.SUSPECT, List.of(segment), order, Perturbation.NONE, false, pause);
   }
 
   public static Schedule ofReference(List<Integer> actorOrder) {

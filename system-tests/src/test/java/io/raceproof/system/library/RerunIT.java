@@ -52,11 +52,29 @@ class RerunIT extends ScenarioContract {
 
     assertThat(rerunBundle(sale, "unchanged")).isEqualTo(1);
     Map<String, Integer> expected =
-        Map.of("remembering", 1, "idle", 3, "undeclared", 3, "atomic", 0);
+        Map.of(
+            "remembering",
+            1,
+            "idle",
+            3,
+            "undeclared",
+            3,
+            "atomic",
+            0,
+            "lock",
+            0,
+            "lock-expires",
+            3,
+            "lock-ignored",
+            3,
+            "lock-released-by-loser",
+            3);
     Map<String, Integer> actual = new HashMap<>();
     for (String build : expected.keySet()) {
       actual.put(build, rerunBundle(coupon, build));
     }
+    // The timer may end within a step, and the harm is then proven.
+    assertThat(rerunBundle(coupon, "backoff")).as("backoff, besides %s", actual).isIn(1, 3);
     assertThat(actual).isEqualTo(expected);
   }
 

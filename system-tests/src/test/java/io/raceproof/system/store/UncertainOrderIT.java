@@ -9,7 +9,9 @@ import io.raceproof.protocol.event.TaskState;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.finding.BundleFile;
 import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.Candidate;
+import io.raceproof.protocol.witness.Witness;
 import io.raceproof.replay.worker.Sandbox;
 import io.raceproof.replay.worker.SandboxOptions;
 import io.raceproof.server.config.ConfigurationSource;
@@ -72,15 +74,17 @@ class UncertainOrderIT extends VerdictFixture {
 
     try (Sandbox sandbox =
         new Sandbox(SandboxOptions.createDefault(agentJar).withUnisolatedFallback(entry -> true))) {
-      Verdict verdict =
-          sandbox.proveCandidate(
-              recorded.withTraces(
-                  recorded.traces().stream().map(UncertainOrderIT::moveToUncertainHost).toList()),
-              new ConfigurationSource(configuration, new LocalCatalog(directory.resolve("catalog")))
-                  .getConfiguration());
+      for (Anomaly anomaly : List.of(recorded.witness().anomaly(), Anomaly.NONE)) {
+        Verdict verdict =
+            sandbox.proveCandidate(
+                createUncertainCandidate(recorded, anomaly),
+                new ConfigurationSource(
+                        configuration, new LocalCatalog(directory.resolve("catalog")))
+                    .getConfiguration());
 
-      assertThat(verdict).isInstanceOf(Verdict.Inconclusive.class);
-      assertThat(verdict.describeReason()).contains("whether the requests overlapped");
+        assertThat(verdict).as("%s", anomaly).isInstanceOf(Verdict.Inconclusive.class);
+        assertThat(verdict.describeReason()).contains("whether the requests overlapped");
+      }
     } finally {
       System.setProperty("java.class.path", CLASS_PATH);
     }
@@ -89,6 +93,23 @@ class UncertainOrderIT extends VerdictFixture {
   @Override
   protected List<Object> listArguments() {
     return List.of("-cp", CLASS_PATH, SqlFixScenarios.class.getName(), servicePort, url);
+  }
+
+  private static Candidate createUncertainCandidate(Candidate recorded, Anomaly anomaly) {
+    Witness witness = recorded.witness();
+    return new Candidate(
+        new Witness(
+            witness.signature(),
+            witness.classId(),
+            anomaly,
+            witness.keyHash(),
+            witness.first(),
+            witness.second(),
+            witness.relatedTraceIds(),
+            witness.startMicros(),
+            witness.endMicros()),
+        recorded.traces().stream().map(UncertainOrderIT::moveToUncertainHost).toList(),
+        List.of());
   }
 
   private static Trace moveToUncertainHost(Trace trace) {

@@ -1,0 +1,104 @@
+package io.raceproof.replay.proof;
+
+import io.raceproof.protocol.event.Access;
+import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.event.ValueSummary;
+import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.run.Run;
+import io.raceproof.protocol.run.RunStep;
+import io.raceproof.replay.schedule.Schedule;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * Tests the lock that a new build puts around an actor's work on the harm's data. The search alone
+ * accepts a lock that fails as time passes or at a third request, because it has neither.
+ */
+record CriticalSections(PathCoverage coverage) {
+  /**
+   * Lists the schedules that pause {@code actor} at the start and at the end of that work, for as
+   * long as it took in production. {@code operations} are those of the actor's solo run.
+   */
+  List<Schedule> listPausedSchedules(int actor, List<RunStep> operations) {
+    List<RunStep> own = operations.stream().filter(step -> step.actorIndex() == actor).toList();
+    List<Integer> indexes =
+        IntStream.range(0, own.size())
+            .filter(index -> coverage.isGuardedOperation(own.get(index).event()))
+            .boxed()
+            .toList();
+    Duration duration = measureRecordedDuration(actor);
+    return indexes.size() < 2 || duration.isZero()
+        ? List.of()
+        : Stream.of(indexes.get(0) + 1, indexes.get(indexes.size() - 1))
+            .distinct()
+            .map(count -> new Schedule.Segment(actor, count))
+            .map(segment -> Schedule.ofPause(segment, duration, coverage.plan().listActors()))
+            .toList();
+  }
+
+  private Duration measureRecordedDuration(int actor) {
+    LongSummaryStatistics times =
+        coverage.plan().eventsByActor().get(actor).stream()
+            .filter(coverage::isGuardedOperation)
+            .map(Event::position)
+            .flatMapToLong(position -> LongStream.of(position.startMicros(), position.endMicros()))
+            .summaryStatistics();
+    return times.getCount() == 0
+        ? Duration.ZERO
+        : Duration.of(times.getMax() - times.getMin(), ChronoUnit.MICROS);
+  }
+
+  /** Finds an actor that fails to take a lock, and deletes it before its holder releases it. */
+  static Optional<Verdict.Inconclusive> findForeignRelease(Run run) {
+    return run.streamEvents()
+        .flatMap(event -> event.accesses().stream())
+        .filter(access -> access.type() == AccessType.FAILED_CLAIM)
+        .map(Access::resource)
+        .distinct()
+        .filter(lock -> hasForeignRelease(run, lock))
+        .findFirst()
+        .map(
+            lock ->
+                new Verdict.Inconclusive(
+                    "A request that fails to take "
+                        + lock.key()
+                        + " deletes it while another holds it, so a third request could take it too",
+                    "release the lock only after taking it"));
+  }
+
+  private static boolean hasForeignRelease(Run run, Resource lock) {
+    OptionalInt holder = OptionalInt.empty();
+    boolean deleted = false;
+    for (RunStep step : run.steps()) {
+      for (Access access : step.event().accesses()) {
+        if (!access.resource().equals(lock)) {
+          continue;
+        }
+        if (access.type() == AccessType.CLAIM && !removesValue(access)) {
+          holder = OptionalInt.of(step.actorIndex());
+          deleted = false;
+        } else if (!holder.equals(OptionalInt.of(step.actorIndex()))) {
+          deleted |= removesValue(access);
+        } else if (deleted) {
+          return true;
+        } else if (removesValue(access) || access.type() == AccessType.UPDATE) {
+          holder = OptionalInt.empty();
+        }
+      }
+    }
+    return false;
+  }
+
+  private static boolean removesValue(Access access) {
+    return access.type().isWrite() && access.after().kind() == ValueSummary.Kind.ABSENT;
+  }
+}

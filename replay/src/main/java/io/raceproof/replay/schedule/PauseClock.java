@@ -1,0 +1,105 @@
+package io.raceproof.replay.schedule;
+
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.run.RunStep;
+import io.raceproof.protocol.run.StoreState;
+import io.raceproof.sandbox.testbed.Gate;
+import io.raceproof.stores.api.StoreSet;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Lets a schedule's {@link Schedule#pause pause} elapse for the actors that are not paused: their
+ * retries and timed waits run out, and the paused actor's shorter leases expire. Not thread-safe.
+ */
+final class PauseClock {
+  /** Bounds a retry loop that does not sleep. */
+  private static final int MAX_MOVE_COUNT = 300;
+
+  private final Schedule schedule;
+  private final RunLog log;
+  private final StoreSet stores;
+  private Duration elapsedTime = Duration.ZERO;
+  private int moveCount;
+
+  PauseClock(Schedule schedule, RunLog log, StoreSet stores) {
+    this.schedule = schedule;
+    this.log = log;
+    this.stores = stores;
+  }
+
+  /** Whether {@code actor} retries although no other actor has moved since its last attempt. */
+  boolean allowsRetry(int actor) {
+    return runsDuringPause(actor)
+        && elapsedTime.compareTo(schedule.pause()) <= 0
+        && moveCount < MAX_MOVE_COUNT;
+  }
+
+  /** Finds a timed wait that ends within the pause, and whose actor has none of {@code moves}. */
+  Optional<Gate.Timer> findElapsedWait(List<Gate> gates, List<Move> moves) {
+    return gates.stream()
+        .filter(Gate.Timer.class::isInstance)
+        .map(Gate.Timer.class::cast)
+        .filter(
+            timer ->
+                !schedule.pause().isZero()
+                    && allowsRetry(log.findActor(timer))
+                    && elapsedTime.plus(timer.duration()).compareTo(schedule.pause()) <= 0
+                    && moves.stream().noneMatch(move -> move.actor() == log.findActor(timer)))
+        .min(Comparator.comparing(Gate.Timer::duration));
+  }
+
+  void addReleasedTimer(Gate.Timer timer) {
+    if (runsDuringPause(log.findActor(timer))) {
+      elapsedTime = elapsedTime.plus(timer.duration());
+      moveCount++;
+    }
+  }
+
+  /** Expires the keys of {@code command} that the paused actor has set for less than the pause. */
+  void prepareCommand(Event command) throws IOException {
+    if (!runsDuringPause(log.findActor(command))) {
+      return;
+    }
+    moveCount++;
+    List<Resource> keys =
+        command.accesses().stream()
+            .map(access -> access.resource().withoutField())
+            .filter(this::isLastWrittenByPausedActor)
+            .toList();
+    if (keys.isEmpty()) {
+      return;
+    }
+    for (StoreState.Entry entry : stores.snapshotState().entries()) {
+      if (entry.expiring()
+          && entry.ttlMillis() <= schedule.pause().toMillis()
+          && keys.contains(entry.key())) {
+        stores.fireExpiry(entry.key());
+      }
+    }
+  }
+
+  private boolean isLastWrittenByPausedActor(Resource key) {
+    return log.getCompletedSteps().stream()
+        .filter(
+            step ->
+                step.event().accesses().stream()
+                    .anyMatch(access -> access.type().isWrite() && access.resource().overlaps(key)))
+        .reduce((earlier, later) -> later)
+        .filter(step -> step.actorIndex() == schedule.segments().get(0).actor())
+        .isPresent();
+  }
+
+  private boolean runsDuringPause(int actor) {
+    if (schedule.pause().isZero() || actor == RunStep.SHARED_ACTOR) {
+      return false;
+    }
+    Schedule.Segment paused = schedule.segments().get(0);
+    return actor != paused.actor()
+        && log.countOperations(paused.actor()) == paused.operationCount();
+  }
+}
