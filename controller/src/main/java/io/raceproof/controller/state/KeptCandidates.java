@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** One signature's kept candidates: undecided before benign ones, the strongest anomalies first. */
 @Stored
@@ -61,8 +62,10 @@ final class KeptCandidates {
     candidates.removeIf(kept -> kept.job().witness().equals(witness));
   }
 
-  void clear() {
-    candidates.clear();
+  /** Removes every candidate but the confirmed one of {@code witness}. */
+  void retainProof(@Nullable Witness witness) {
+    candidates.removeIf(
+        kept -> kept.state() != FindingState.CONFIRMED || !kept.job().witness().equals(witness));
   }
 
   /** A benign verdict, like a refutation, does not decide another witness's anomaly. */

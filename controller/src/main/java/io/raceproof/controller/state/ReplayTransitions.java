@@ -187,7 +187,13 @@ final class ReplayTransitions {
       }
       return;
     }
-    signatures.recordProof(history, job, command);
+    Witness shownWitness =
+        history
+            .findReport(reports)
+            .filter(report -> upgraded)
+            .map(report -> report.getProof().witness())
+            .orElse(null);
+    signatures.updateHistory(history, () -> history.recordProof(job, command, shownWitness));
     history.attachReport(addProof(job, command));
     for (Job queued : jobs.listGroupJobs(history.getId())) {
       if (command.proof().linesHash() == null && history.isProven(queued.witness(), reports)) {

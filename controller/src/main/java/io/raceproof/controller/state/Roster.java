@@ -72,13 +72,27 @@ public final class Roster {
     return digests;
   }
 
+  /**
+   * Retired instances count if they ran one build together, because a deploy stops them in turn.
+   */
   public boolean hasSeveralInstances(String service) {
-    return listEntries().stream()
-            .filter(
-                entry ->
-                    entry.getState() == RosterEntry.State.LIVE
-                        && entry.registration().origin().service().equals(service))
-            .count()
+    List<RosterEntry> instances =
+        listEntries().stream()
+            .filter(entry -> entry.registration().origin().service().equals(service))
+            .sorted(Comparator.comparingLong(entry -> entry.registration().startMicros()))
+            .toList();
+    Map<String, Long> endMicrosByBuild = new HashMap<>();
+    for (RosterEntry instance : instances) {
+      Retirement retirement = instance.retirement();
+      Long previousEndMicros =
+          endMicrosByBuild.put(
+              instance.registration().origin().buildDigest(),
+              retirement == null ? Long.MAX_VALUE : retirement.atMicros());
+      if (previousEndMicros != null && previousEndMicros > instance.registration().startMicros()) {
+        return true;
+      }
+    }
+    return instances.stream().filter(entry -> entry.getState() == RosterEntry.State.LIVE).count()
         > 1;
   }
 

@@ -232,11 +232,12 @@ public final class SignatureHistory {
     }
   }
 
-  void recordProof(Job job, StateCommand.ConfirmJob command) {
+  /** Keeps the candidate of {@code shownWitness}, whose key a declaration may treat otherwise. */
+  void recordProof(Job job, StateCommand.ConfirmJob command, @Nullable Witness shownWitness) {
     ClassHistory history = getClassHistory(job.witness());
     classes.remove(history);
     classes.add(history.withReplay(command.at().toEpochMilli(), /* undecided= */ false));
-    kept.clear();
+    kept.retainProof(command.proof().diagnosis().severity() == Severity.LOW ? shownWitness : null);
     if (command.inputs() != null && command.proof().diagnosis().severity() == Severity.LOW) {
       kept.addCandidate(
           new KeptCandidate(

@@ -87,10 +87,6 @@ public final class SignatureTable {
     return history;
   }
 
-  void recordProof(SignatureHistory history, Job job, StateCommand.ConfirmJob command) {
-    updateHistory(history, () -> history.recordProof(job, command));
-  }
-
   void updateHistory(SignatureHistory history, Runnable update) {
     totalClassCount -= history.countTestedClasses();
     keptBytes -= history.getKeptCandidates().countBytes();

@@ -100,6 +100,27 @@ class RetryTest {
   }
 
   @Test
+  void benignSampleDoesNotWithdrawTheShownProof() throws IOException {
+    retryProofAndSample(LOW, BENIGN);
+
+    assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.CONFIRMED);
+  }
+
+  @Test
+  void benignProofAndSampleWithdrawTheReport() throws IOException {
+    retryProofAndSample(BENIGN, BENIGN);
+
+    assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.BENIGN);
+  }
+
+  @Test
+  void declarationOnTheShownKeyRaisesASampledReport() throws IOException {
+    retryProofAndSample(HIGH, LOW);
+
+    assertThat(leader.getOnlyFinding().severity()).isEqualTo(Severity.HIGH);
+  }
+
+  @Test
   void newReaderRepeatsAnUndecidedRerunAfterAGrowingDelay() throws IOException {
     leader.replayWitness(witness, HIGH);
     reportSite(1, "order:{}");
@@ -198,6 +219,18 @@ class RetryTest {
     assertThat(job.bundle()).isNotNull();
     leader.completeJob(job, verdict);
     assertNoJob();
+  }
+
+  private void retryProofAndSample(Verdict proofVerdict, Verdict sampleVerdict) throws IOException {
+    leader.replayWitness(witness, LOW);
+    leader.replayWitness(Samples.createWitness(1, 2, witness.anomaly()), LOW);
+    leader.settingsFingerprint++;
+    reportWorker();
+    leader.advanceSeconds(1);
+    for (ReplayJob job = leader.leaseJob(); job != null; job = leader.leaseJob()) {
+      leader.completeJob(
+          job, job.decodeCandidate().witness().equals(witness) ? proofVerdict : sampleVerdict);
+    }
   }
 
   private void assertNoJob() throws IOException {

@@ -44,8 +44,11 @@ class StateMigrationTest {
         .containsExactlyInAnyOrderElementsOf(released.findings());
     assertThat(released.bundles()).hasSize(2);
     for (Bundle bundle : released.bundles()) {
+      // That release did not export replicated services. Its roster has two instances of inventory.
       assertThat(leader.getService(FindingStore.class).getBundle(bundle.finding().id()))
-          .isEqualTo(bundle);
+          .isEqualTo(
+              new Bundle(
+                  bundle.finding(), bundle.candidate(), bundle.proof(), List.of("inventory")));
     }
     List<ReplayJob> jobs = List.of(leader.leaseJob(), leader.leaseJob(), leader.leaseJob());
     assertThat(jobs)

@@ -1,0 +1,101 @@
+"""Reports that must not be closed by a declaration on another key, or during a deploy."""
+import time
+
+from common import register_case
+from harness import require, start_thread, wait_until
+from upgrade_cases import send_race
+
+
+def log_status(cluster, label):
+    status = cluster.get_json("/api/v1/status") or {}
+    cluster.log(f"{label}: alerts {status.get('alerts')} events {status.get('events')} emitters {cluster.list_emitter_states()}")
+    cluster.log([(finding["id"], finding["resources"][:1], finding["state"], finding.get("severity"), finding["reason"][:300]) for finding in cluster.list_findings() or []])
+
+
+def stop_instance(cluster, name):
+    cluster.instances[name][1].terminate()
+    cluster.instances[name][1].wait()
+
+
+def get_report(cluster):
+    return next((finding for finding in cluster.list_findings() or [] if finding["id"].startswith("rp-")), {})
+
+
+def send_lost_update(cluster, key_id):
+    def send_once():
+        send_race(cluster, "transfer", "account", (7, 30), key_id)
+        return cluster.call_redis(f"GET account:{key_id}") != "137"
+    require(wait_until(send_once, 20), "the requests did not overlap")
+
+
+def prove_two_keys(cluster, key_ids):
+    cluster.start_separate(1, 2)
+    cluster.polling = False
+    send_lost_update(cluster, key_ids[0])
+    require(wait_until(lambda: get_report(cluster), 150), "no report")
+    for key_id in key_ids[1:]:
+        completed_count = cluster.get_json("/api/v1/status")["replay_queue"]["completed"]
+        send_lost_update(cluster, key_id)
+        require(wait_until(lambda: cluster.get_json("/api/v1/status")["replay_queue"]["completed"] > completed_count, 100, 1), "the second occurrence was not replayed")
+    time.sleep(20)
+    log_status(cluster, "before the declaration")
+
+
+@register_case
+def run_bookkeeping_other_key(cluster, control):
+    """Proves a race on account:1001, then on account:9001, and declares account:9* bookkeeping. Control: no race on account:9001."""
+    prove_two_keys(cluster, [1001] if control else [1001, 9001])
+    cluster.extra_configuration["resources"] = [dict(keys="account:9*", kind="bookkeeping")]
+    cluster.write_configuration()
+    wait_until(lambda: get_report(cluster)["state"] != "confirmed", 40)
+    time.sleep(30)
+    log_status(cluster, "after the declaration")
+    if (report := get_report(cluster))["state"] != "confirmed":
+        cluster.run_command("export", report["id"], "--output", "report.bundle")
+        result = cluster.run_command("replay", "report.bundle", "--config", cluster.configuration)
+        cluster.run_command("retry", report["id"])
+        time.sleep(25)
+        cluster.add_violation(f"the report on {report['resources']} is {report['state']}, and {get_report(cluster)['state']} after retry; its rerun exits with {result.returncode}")
+
+
+@register_case
+def run_business_shown_key(cluster, control):
+    """Proves a race on account:1001, then on account:9001, and declares account:1* business. Control: no race on account:9001."""
+    prove_two_keys(cluster, [1001] if control else [1001, 9001])
+    cluster.extra_configuration["resources"] = [dict(keys="account:1*", kind="business")]
+    cluster.write_configuration()
+    if not wait_until(lambda: get_report(cluster)["severity"] == "high", 60):
+        cluster.run_command("retry", get_report(cluster)["id"])
+        time.sleep(30)
+        cluster.add_violation(f"the report on {get_report(cluster)['resources']} is low after the declaration, and {get_report(cluster)['severity']} after retry")
+    log_status(cluster, "end")
+
+
+@register_case
+def run_local_lock_during_deploy(cluster, control):
+    """Deploys an in-process lock to two instances, and changes the catalog while one restarts. Control: before it stops."""
+    def send_deposits(names):
+        key_id = next(cluster.key_ids)
+        cluster.call_redis(f"SET balancegg:{key_id} 100")
+        for thread in [start_thread(cluster.send_request, cluster.instances[name][0], "POST", f"/depositgg/{key_id}", amount) for name, amount in zip(names, ("7", "30"))]:
+            thread.join()
+        return cluster.call_redis(f"GET balancegg:{key_id}")
+    cluster.start_separate(1, 2)
+    cluster.start_instance("w1")
+    send_deposits(("w0", "w0"))
+    require(cluster.await_reports(["balancegg"]), "no report")
+    cluster.polling = False
+    time.sleep(10)
+    cluster.write_configuration(LOCKED="1")
+    if control:
+        time.sleep(30)
+    for name in ("w1", "w0"):
+        stop_instance(cluster, name)
+        time.sleep(10)  # The start-up time of an ordinary service.
+        cluster.start_instance(name)
+    time.sleep(30)
+    log_status(cluster, "after the deploy")
+    state = get_report(cluster)["state"]
+    balance = send_deposits(("w0", "w1"))
+    if state == "fixed":
+        cluster.add_violation(f"the report is fixed, but the new build's balance is {balance} instead of 137")
