@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 /** What {@code status} says about a real service under the agent. */
@@ -67,20 +68,33 @@ class CoverageIT extends ServiceFixture {
     startService(configuration);
     waitUntilWatched();
 
-    assertThat(collectDefects()).isEmpty();
+    assertThat(collectDefects(defect -> true)).isEmpty();
 
+    long decidedSecond =
+        fetchStatus().windows().recentSeconds().stream()
+            .mapToLong(second -> second.epochSecond())
+            .max()
+            .orElseThrow();
     stopCluster();
     startCluster(configuration);
 
+    // After an outage, the emitter sends the batches that can still meet the deadline first.
+    Predicate<WindowStatus.Defect> overdueBacklog =
+        defect ->
+            defect.description().contains("did not arrive")
+                && defect.startAt().getEpochSecond() >= decidedSecond
+                && defect.endAt().isBefore(Instant.now().minusSeconds(14));
     // Batches that wait for a slow restart really are late.
-    assertThat(collectDefects())
-        .allMatch(
-            description ->
-                description.contains("deadline") || description.contains("has not sealed"));
+    Predicate<String> late =
+        description -> description.contains("deadline") || description.contains("has not sealed");
+    assertThat(collectDefects(overdueBacklog.negate())).allMatch(late);
+    assertThat(fetchStatus().windows().defects())
+        .map(WindowStatus.Defect::description)
+        .allMatch(late);
   }
 
   /** Sends requests until the cluster has decided the next 10 seconds. */
-  private Set<String> collectDefects() {
+  private Set<String> collectDefects(Predicate<WindowStatus.Defect> filter) {
     long endSecond = Instant.now().getEpochSecond() + 10;
     Set<String> descriptions = new HashSet<>();
     awaitWhileRunning()
@@ -91,7 +105,9 @@ class CoverageIT extends ServiceFixture {
               assertThat(windows.defects())
                   .map(WindowStatus.Defect::description)
                   .doesNotHaveDuplicates();
-              windows.defects().forEach(defect -> descriptions.add(defect.description()));
+              windows.defects().stream()
+                  .filter(filter)
+                  .forEach(defect -> descriptions.add(defect.description()));
               return windows.recentSeconds().stream()
                   .anyMatch(second -> second.epochSecond() > endSecond);
             });

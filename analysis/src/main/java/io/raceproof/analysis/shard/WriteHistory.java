@@ -120,13 +120,30 @@ final class WriteHistory {
   }
 
   private boolean isExplained(AccessRecord observation) {
+    return streamExplainingWrites(observation).anyMatch(write -> !write.indeterminate());
+  }
+
+  /**
+   * Omits the writes that another had replaced a second before {@code observation}. That second
+   * allows for clock errors and a replica's lag.
+   */
+  private Stream<AccessRecord> streamExplainingWrites(AccessRecord observation) {
+    long settledMicros = observation.position().startMicros() - ResourceShard.LOOKAHEAD_MICROS;
+    long replacedMicros =
+        writes.stream()
+            .filter(write -> !write.indeterminate() && write.fieldHash() == observation.fieldHash())
+            .filter(write -> write.position().endMicros() < settledMicros)
+            .mapToLong(write -> write.position().startMicros() - Anomalies.MAX_CLOCK_ERROR_MICROS)
+            .max()
+            .orElse(Long.MIN_VALUE);
     return writes.stream()
-        .anyMatch(write -> !write.indeterminate() && mayExplain(write, observation));
+        .filter(write -> write.position().endMicros() >= replacedMicros)
+        .filter(write -> mayExplain(write, observation));
   }
 
   private @Nullable MissingEvidence findUnexplainedChange(List<AccessRecord> changes) {
     for (AccessRecord observation : changes) {
-      if (writes.stream().noneMatch(write -> mayExplain(write, observation))) {
+      if (streamExplainingWrites(observation).findAny().isEmpty()) {
         return createEvidence(
             MissingEvidence.Cause.UNRECORDED_WRITE,
             "the key changed between the accesses, and no recorded write produced its new value");

@@ -299,6 +299,25 @@ class ResourceShardTest {
   }
 
   @Test
+  void writeThatWasReplacedBeforeAChangeDoesNotExplainIt() {
+    history.startRequest(KEY, -3000).addWrite(-3000, 50);
+    history.startRequest(KEY, -2000).addWrite(-2000, 10);
+    addReadsOfTwoValues();
+
+    assertThat(listMissingEvidenceCauses()).containsOnly(MissingEvidence.Cause.UNRECORDED_WRITE);
+  }
+
+  @Test
+  void latestWriteExplainsTheChangeAfterAStaleRead() {
+    history.startRequest(KEY, -3000).addWrite(-3000, 10);
+    history.startRequest(KEY, -2000).addWrite(-2000, 50);
+    addReadsOfTwoValues();
+
+    assertThat(listMissingEvidenceCauses()).isEmpty();
+    assertThat(history.witnesses).isNotEmpty();
+  }
+
+  @Test
   void changeAfterAnUnansweredWriteIsIndeterminate() {
     addReadsOfTwoValues();
     history
