@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param first the earliest of the accesses
  * @param basis the latest read before {@code access}, preferring a read of the same field
  * @param earlierTypes the types of the accesses before {@code access}
+ * @param hasCheck whether the code may have decided on {@code access} by an earlier one: an access
+ *     of another type to any field, or an increment of the same field at another site
  * @param pathId hash of the set of the accesses' code ids and types, and of whether the key was
  *     absent
  * @param variantId equal for accesses that are interchangeable in a class, of which pruning keeps
@@ -27,20 +29,12 @@ record Participant(
     AccessRecord first,
     @Nullable AccessRecord basis,
     Set<AccessType> earlierTypes,
+    boolean hasCheck,
     long pathId,
     long variantId,
     List<AccessRecord> laterWrites) {
   Position getPosition() {
     return access.position();
-  }
-
-  boolean hasCheck() {
-    return hasCheck(access.type(), earlierTypes);
-  }
-
-  /** Whether an access of another type than {@code type} came earlier, on any field. */
-  static boolean hasCheck(AccessType type, Set<AccessType> earlierTypes) {
-    return earlierTypes.size() > (earlierTypes.contains(type) ? 1 : 0);
   }
 
   boolean isWrite() {

@@ -23,6 +23,7 @@ final class ParticipantCursor {
   private final long[] laterWriteIndexes = new long[2 * MAX_NEIGHBOR_COUNT];
   private final long[] concurrentIndexes = new long[MAX_NEIGHBOR_COUNT];
   private final EnumSet<AccessType> earlierTypes = EnumSet.noneOf(AccessType.class);
+  private boolean checked;
   private int stepCount;
   private int laterWriteCount;
   private int concurrentCount;
@@ -42,6 +43,7 @@ final class ParticipantCursor {
     firstIndex = newIndex;
     basisIndex = NONE;
     earlierTypes.clear();
+    checked = false;
     stepCount = 0;
     laterWriteCount = 0;
     concurrentCount = 0;
@@ -74,6 +76,7 @@ final class ParticipantCursor {
         first,
         basis,
         earlierTypes.clone(),
+        checked,
         getPathId(),
         getVariantId(),
         List.of(laterWrites));
@@ -105,7 +108,6 @@ final class ParticipantCursor {
     long readIndex = log.isWrite(index) ? basisIndex : index;
     ValueKind kind =
         readIndex == NONE ? ValueKind.OTHER : ValueKind.of(log.getBefore(readIndex), -1, -1);
-    boolean checked = Participant.hasCheck(log.getOperation(index).type, earlierTypes);
     return Hashing.combineHashes(getVariantId(), kind.name().hashCode() * 2L + (checked ? 1 : 0));
   }
 
@@ -157,6 +159,7 @@ final class ParticipantCursor {
     switch (log.compareLabels(neighborIndex, index)) {
       case BEFORE -> {
         earlierTypes.add(operation.type);
+        checked |= isCheck(neighborIndex);
         addStep(operation);
         if (log.getStartMicros(neighborIndex) <= log.getStartMicros(firstIndex)) {
           firstIndex = neighborIndex;
@@ -178,6 +181,16 @@ final class ParticipantCursor {
       }
       case SAME_STEP -> {}
     }
+  }
+
+  /** An increment returns the new value. Increments at one site are taken for a loop. */
+  private boolean isCheck(long earlierIndex) {
+    SiteOperation earlier = log.getOperation(earlierIndex);
+    SiteOperation operation = log.getOperation(index);
+    return earlier.type != operation.type
+        || (earlier.type == AccessType.INCREMENT
+            && earlier.stepHash != operation.stepHash
+            && overlapsField(earlierIndex));
   }
 
   private boolean isBetterBasis(long readIndex) {

@@ -119,7 +119,17 @@ final class AllPairsReference {
     AccessType type = earlier.access.type();
     return (type == AccessType.INCREMENT || type == AccessType.APPEND)
         && later.access.type() == type
-        && earlier.listEarlierAccesses().stream().allMatch(access -> access.type() == type)
-        && later.listEarlierAccesses().stream().allMatch(access -> access.type() == type);
+        && !hasCheck(earlier)
+        && !hasCheck(later);
+  }
+
+  private static boolean hasCheck(Side side) {
+    return side.listEarlierAccesses().stream()
+        .anyMatch(
+            check ->
+                check.type() != side.access.type()
+                    || (check.type() == AccessType.INCREMENT
+                        && check.site().siteId() != side.access.site().siteId()
+                        && check.overlapsField(side.access)));
   }
 }

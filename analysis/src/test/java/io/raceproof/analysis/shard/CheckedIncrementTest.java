@@ -7,8 +7,6 @@ import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.ValueSummary;
 import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.Signature;
-import io.raceproof.testsupport.KnownBug;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -16,22 +14,27 @@ class CheckedIncrementTest {
   private static final long COUNTER_SITE = 3;
 
   /** Two purchases each see a low balance in their decrement's reply, and top the wallet up. */
-  @Test
-  @KnownBug("increment-result")
-  void incrementIsACheckForALaterOneAtAnotherSite() {
+  @ParameterizedTest
+  @CsvSource({"3, 1, true", "2, 1, false", "3, 2, false"})
+  void incrementIsACheckForAnotherSiteOnItsField(
+      long firstSiteId, int secondFieldHash, boolean expectsWitness) {
     AccessHistory history = new AccessHistory(64 << 20);
     for (long offset = 0; offset < 2; offset++) {
       Request buyer = history.startRequest(1, 100);
+      buyer.fieldHash = 1;
       buyer.addAccess(
-          COUNTER_SITE,
+          firstSiteId,
           AccessType.INCREMENT,
           110 + offset,
           ValueSummary.ofNumber(60 - 20 * offset),
           ValueSummary.ofNumber(40 - 20 * offset));
+      buyer.fieldHash = secondFieldHash;
       buyer.addIncrement(130 + offset, 20 + 500 * offset, 520 + 500 * offset);
     }
 
-    assertThat(history.runShard()).anyMatch(witness -> witness.anomaly() == Anomaly.SHARED_CHECK);
+    assertThat(history.runShard().stream().anyMatch(each -> each.anomaly() == Anomaly.SHARED_CHECK))
+        .isEqualTo(expectsWitness);
+    assertThat(history.witnesses.isEmpty()).isNotEqualTo(expectsWitness);
   }
 
   @ParameterizedTest

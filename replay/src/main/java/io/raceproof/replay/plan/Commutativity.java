@@ -15,9 +15,12 @@ public final class Commutativity {
 
   /**
    * Whether all conflicting commands of two actors on {@code key} add to it, or are byte for byte
-   * the same blind write.
+   * the same blind write, and neither actor may have decided one increment by another's result.
    */
   public static boolean commuteOn(Resource key, List<Event> firstActor, List<Event> secondActor) {
+    if (incrementsAtTwoSites(key, firstActor) || incrementsAtTwoSites(key, secondActor)) {
+      return false;
+    }
     for (Event first : firstActor) {
       for (Access access : streamAccesses(first, key).toList()) {
         if (!secondActor.stream().allMatch(second -> commutesWith(first, access, second))) {
@@ -26,6 +29,18 @@ public final class Commutativity {
       }
     }
     return true;
+  }
+
+  private static boolean incrementsAtTwoSites(Resource key, List<Event> actor) {
+    return actor.stream()
+            .filter(
+                event ->
+                    streamAccesses(event, key)
+                        .anyMatch(access -> access.type() == AccessType.INCREMENT))
+            .map(Event::site)
+            .distinct()
+            .count()
+        > 1;
   }
 
   /**
