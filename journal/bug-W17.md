@@ -7,5 +7,5 @@
   `StoreAliases` gives a candidate's events the id of its witness, so a replay sees one store.
 - **Rejected.** Keeping the former id would split running processes from new ones for good. Keeping it for the running request only would miss a partner that starts after the change.
 - **Cost.** Twice the accesses for a minute, in which occurrences can count twice.
-- **Still open.** A slot migration, and a later access by a process that never used the former id.
+- **Still open.** A later access by a process that never used the former id.
 - **Test.** `ImplicitAccessIT.accessAfterAChangeOfIdentityIsRecordedUnderBoth`, `TraceClosureTest.givesAServerWhoseIdentityChangedThatOfTheWitness`, and the case `identity_redis_replica`. No case has a race across a failover.

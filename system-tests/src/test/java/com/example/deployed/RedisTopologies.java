@@ -8,6 +8,8 @@ import io.lettuce.core.cluster.RedisClusterClient;
 import io.lettuce.core.codec.StringCodec;
 import io.lettuce.core.masterreplica.MasterReplica;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -21,8 +23,8 @@ import redis.clients.jedis.RedisSentinelClient;
 
 /**
  * Credits a balance through each Redis topology and client. A scenario named {@code NAME-fixed}
- * increments instead of rewriting. The argument is the service's port, after which come those of a
- * primary, its replica, a sentinel and a cluster node.
+ * increments instead of rewriting. The first argument is the service's port, after which come those of a
+ * primary, its replica, a sentinel and a cluster node. The second is the directory of the barriers.
  */
 public final class RedisTopologies {
   private static final String HOST = "127.0.0.1";
@@ -44,9 +46,12 @@ public final class RedisTopologies {
     ScenarioServer.startServer(
         port,
         (scenario, key) -> {
-          Client client = clients.get(scenario.replace("-fixed", ""));
+          Client client = clients.get(scenario.replace("-fixed", "").replace("migrated-", "cluster-"));
           Object balance = client.get.apply(key);
           Thread.sleep(OVERLAP_MILLIS);
+          if (scenario.startsWith("migrated-")) {
+            waitForMigration(Path.of(arguments[1], key));
+          }
           if (scenario.endsWith("-fixed")) {
             client.increment.accept(key, 170L);
           } else {
@@ -54,6 +59,16 @@ public final class RedisTopologies {
                 key, (balance == null ? 0 : Long.parseLong(balance.toString())) + 170);
           }
         });
+  }
+
+  /** Announces this request in {@code barrier}, if that exists, and waits for its removal. */
+  private static void waitForMigration(Path barrier) throws IOException, InterruptedException {
+    if (Files.exists(barrier)) {
+      Files.createTempFile(barrier, "request", "");
+    }
+    while (Files.exists(barrier)) {
+      Thread.sleep(10);
+    }
   }
 
   private static void addSplitClients(Map<String, Client> clients, int firstPort, int secondPort) {

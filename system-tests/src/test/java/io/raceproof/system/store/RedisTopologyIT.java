@@ -1,5 +1,6 @@
 package io.raceproof.system.store;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.example.deployed.RedisTopologies;
@@ -10,6 +11,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import redis.clients.jedis.Jedis;
@@ -57,6 +59,11 @@ class RedisTopologyIT extends VerdictFixture {
         moveSlot("moved:" + ENTITY_ID, firstNode, secondNode);
         sendRequests(bugs, 2);
         sendRequests(listFixedTwins(bugs), 2);
+        for (String client : List.of("jedis", "lettuce", "redisson")) {
+          bugs.add("migrated-" + client);
+          migrateDuringRequests("migrated-" + client, firstNode, secondNode);
+          migrateDuringRequests("migrated-" + client + "-fixed", firstNode, secondNode);
+        }
         sentinel.sentinelRemove("shop");
       }
       replica.replicaofNoOne();
@@ -72,7 +79,19 @@ class RedisTopologyIT extends VerdictFixture {
 
   @Override
   protected List<Object> listArguments() {
-    return List.of("-cp", CLASS_PATH, RedisTopologies.class.getName(), servicePort);
+    return List.of("-cp", CLASS_PATH, RedisTopologies.class.getName(), servicePort, directory);
+  }
+
+  /** Moves the key's slot between the reads and the writes of two requests. */
+  private void migrateDuringRequests(String scenario, Jedis firstNode, Jedis secondNode)
+      throws IOException {
+    String key = scenario + ":" + ENTITY_ID;
+    Path barrier = Files.createDirectory(directory.resolve(key));
+    var statuses = List.of(sendRequest(scenario, ENTITY_ID), sendRequest(scenario, ENTITY_ID));
+    awaitWhileRunning().untilAsserted(() -> assertThat(barrier.toFile().list()).hasSize(2));
+    moveSlot(key, firstNode, secondNode);
+    Files.move(barrier, directory.resolve(key + ".released"));
+    assertThat(statuses).map(CompletableFuture::join).containsOnly(204);
   }
 
   private static void moveSlot(String key, Jedis firstNode, Jedis secondNode) {

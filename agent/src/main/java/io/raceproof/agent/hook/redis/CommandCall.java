@@ -192,6 +192,8 @@ final class CommandCall implements RedisCall, ContentSource {
   public void completeCall(RedisValue receivedReply) {
     if (RedisSession.isRedirection(receivedReply)) {
       discardCall();
+      // Other processes may have used the slot on this server.
+      endpoint.recordAccess(this::listKeys);
       return;
     }
     reply = copyValue(receivedReply);
@@ -241,7 +243,7 @@ final class CommandCall implements RedisCall, ContentSource {
     return new EventContent(
         new Operation(
             Protocol.REDIS, store, redactedRequest.toBytes(), response, completion, hints),
-        addFormerStore(
+        addFormerStores(
             listAccesses(redactedRequest, effects, key -> redaction.redactBytes(null, key))),
         RedisClassifier.listMessageLinks(effects));
   }
@@ -291,12 +293,14 @@ final class CommandCall implements RedisCall, ContentSource {
     }
   }
 
-  /** Repeats {@code accesses} under the former identity. Collectors keep one of the two. */
-  private List<Access> addFormerStore(List<Access> accesses) {
-    String former = AgentRuntime.getBackend().isReplay() ? null : endpoint.findFormerStore();
-    return former == null || former.equals(store)
+  /** Repeats {@code accesses} under each former identity. Collectors keep one of them. */
+  private List<Access> addFormerStores(List<Access> accesses) {
+    List<String> formerStores = endpoint.recordAccess(this::listKeys);
+    return formerStores.isEmpty()
         ? accesses
-        : Stream.concat(accesses.stream(), accesses.stream().map(each -> each.withStore(former)))
+        : Stream.concat(Stream.of(store), formerStores.stream())
+            .distinct()
+            .flatMap(identity -> accesses.stream().map(access -> access.withStore(identity)))
             .toList();
   }
 

@@ -10,7 +10,8 @@ import io.raceproof.stores.redis.model.RedisSeedHints;
 import io.raceproof.stores.redis.model.RedisValue;
 import java.net.InetSocketAddress;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** The database that a connection addresses. Thread-safe. */
 final class RedisEndpoint {
@@ -62,10 +63,24 @@ final class RedisEndpoint {
     return cached.store;
   }
 
-  /** Returns the identity that the store had before a recent change, or null. */
-  @Nullable String findFormerStore() {
-    String name = server.findFormerName();
-    return name == null ? null : new RedisIdentity(name, database).toString();
+  /**
+   * Records that {@code keys} were sent to this server, and returns the identities that their store
+   * had before a recent change or slot migration.
+   */
+  List<String> recordAccess(Supplier<List<Bytes>> keys) {
+    String formerName = server.findFormerName();
+    ClusterSlots cluster = server.findCluster();
+    if (formerName == null && cluster == null) {
+      return List.of();
+    }
+    Stream<String> formerShards =
+        cluster == null
+            ? Stream.empty()
+            : keys.get().stream()
+                .flatMap(key -> Stream.ofNullable(cluster.recordAccess(key, server.getName())));
+    return Stream.concat(Stream.ofNullable(formerName), formerShards)
+        .map(name -> new RedisIdentity(name, database).toString())
+        .toList();
   }
 
   /** Returns an operation on this database that has no response. */

@@ -91,6 +91,11 @@ public final class RedisSession {
     sendsKeylessCommands = true;
   }
 
+  /** Notes that a client has sent a CLUSTER command, so that any server may be a cluster's node. */
+  public static void observeClusterDiscovery() {
+    ServerIdentity.allowClusterProbes();
+  }
+
   /** Returns null if no probes may be sent now. */
   private @Nullable ProbeRoute findRoute() {
     Backend backend = AgentRuntime.getBackend();
@@ -190,6 +195,7 @@ public final class RedisSession {
       case "WATCH" -> watchKeys(command.arguments());
       case "UNWATCH" -> unwatchKeys();
       case "AUTH", "HELLO" -> observeLogin(command);
+      case "CLUSTER" -> observeClusterDiscovery();
       case "EXEC", "DISCARD", "RESET" -> {
         RedisRequest transaction =
             queued != null && name.equals("EXEC") ? takeTransaction(queued) : null;

@@ -3,6 +3,8 @@ package io.raceproof.agent.hook.redis;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.stores.redis.model.RedisCommand;
 import io.raceproof.stores.redis.model.RedisValue;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
@@ -28,11 +30,14 @@ final class ServerIdentity {
 
   private static final int MAX_ADDRESS_COUNT = 4096;
 
-  /** The collectors' default horizon. */
-  private static final long FORMER_NAME_SECONDS = 60;
+  private static final RedisCommand CLUSTER_NODES = RedisCommand.of("CLUSTER", "NODES");
+  private static final Pattern CLUSTER_NODE = Pattern.compile("([0-9a-f]{40}) (\\S*:\\d+)@");
 
   private static final long REFUSAL_BACKOFF_SECONDS = 60;
   private static final Map<String, ServerIdentity> BY_ADDRESS = new ConcurrentHashMap<>();
+
+  /** Whether a client of this process has discovered a cluster. */
+  private static volatile boolean clusterProbesAllowed;
 
   private final String address;
   private volatile String name;
@@ -40,8 +45,8 @@ final class ServerIdentity {
   private volatile long nextProbeSecond;
   private volatile boolean acceptsKeylessCommands;
   private volatile @Nullable SentProbe latestProbe;
-
-  private record FormerName(String name, long endSecond) {}
+  private volatile @Nullable ClusterSlots cluster;
+  private volatile boolean clusterProbed;
 
   private record SentProbe(ProbeConnection connection, Probe probe) {}
 
@@ -65,9 +70,15 @@ final class ServerIdentity {
   /** Returns the replication id that this process knew the server's data by until recently. */
   @Nullable String findFormerName() {
     FormerName former = formerName;
-    return former != null && System.currentTimeMillis() / 1000 <= former.endSecond
-        ? former.name
-        : null;
+    return former != null && former.isRecent() ? former.name() : null;
+  }
+
+  @Nullable ClusterSlots findCluster() {
+    return cluster;
+  }
+
+  static void allowClusterProbes() {
+    clusterProbesAllowed = true;
   }
 
   void allowKeylessCommands() {
@@ -108,6 +119,10 @@ final class ServerIdentity {
       applyReply(null, second);
       return;
     }
+    // A connection answers in order, so the wait for the identity covers this probe.
+    if (clusterProbesAllowed && acceptsKeylessCommands && !clusterProbed) {
+      connection.submitProbe(new Probe(CLUSTER_NODES, this::applyClusterReply));
+    }
     Probe probe =
         new Probe(acceptsKeylessCommands ? INFO : SCRIPT, reply -> applyReply(reply, second));
     connection.submitProbe(probe);
@@ -121,6 +136,27 @@ final class ServerIdentity {
     return BY_ADDRESS.values().stream().anyMatch(other -> other.name.equals(previous))
         ? previous
         : null;
+  }
+
+  private void applyClusterReply(@Nullable RedisValue reply) {
+    if (reply instanceof RedisValue.Text text) {
+      List<String> nodeIds = new ArrayList<>();
+      for (Matcher node = CLUSTER_NODE.matcher(text.value().toUtf8()); node.find(); ) {
+        nodeIds.add(node.group(1));
+        of(node.group(2)).allowKeylessCommands();
+      }
+      cluster = nodeIds.isEmpty() ? null : ClusterSlots.getOrCreate(nodeIds);
+      clusterProbed = true;
+    } else if (reply instanceof RedisValue.ErrorReply error) {
+      boolean refused = error.message().startsWith("NOPERM");
+      cluster = null;
+      clusterProbed = refused || error.message().startsWith("ERR");
+      if (refused) {
+        AgentRuntime.getBackend()
+            .countUnwatched(
+                "redis", "slot migrations at " + address + ", which refuses CLUSTER NODES");
+      }
+    }
   }
 
   private void applyReply(@Nullable RedisValue reply, long second) {
@@ -137,7 +173,11 @@ final class ServerIdentity {
     if (id.find()) {
       if (!id.group(1).equals(name)) {
         String former = name.equals(address) ? findKnownPreviousId(info) : name;
-        formerName = former == null ? null : new FormerName(former, second + FORMER_NAME_SECONDS);
+        formerName = former == null ? null : new FormerName(former);
+        if (!name.equals(address)) {
+          // A node of another cluster may have taken the address.
+          clusterProbed = false;
+        }
         name = id.group(1);
       }
       nextProbeSecond = second + 1;

@@ -125,6 +125,8 @@ final class RedissonAdvice {
           .observeLogin(
               Objects.requireNonNull(
                   CommandConverter.convertCommand(data.getCommand(), data.getParams())));
+    } else if (name.equals("CLUSTER")) {
+      RedisSession.observeClusterDiscovery();
     }
   }
 
