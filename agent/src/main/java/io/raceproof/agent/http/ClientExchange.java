@@ -40,6 +40,7 @@ public final class ClientExchange implements Joinable, ContentSource {
   private @Nullable HeaderCapture responseHeaders;
   private Completion outcome = Completion.PENDING;
   private int status;
+  private boolean calleeRecorded;
   private boolean bodiesAtCallee;
   private boolean finished;
   private volatile @Nullable Runnable cancelDeferredFinish;
@@ -98,11 +99,8 @@ public final class ClientExchange implements Joinable, ContentSource {
     status = statusCode;
     responseHeaders = headers;
 
-    bodiesAtCallee =
-        call.receiveReply(headers.getContext())
-            && !headers.areBodiesAtCaller()
-            && !replay
-            && !startup;
+    calleeRecorded = call.receiveReply(headers.getContext()) && !replay && !startup;
+    bodiesAtCallee = calleeRecorded && !headers.areBodiesAtCaller();
     boolean bodiless = statusCode == 204 || statusCode == 304 || head.method().equals("HEAD");
     responseBody.expectLength(bodiless ? 0 : headers.getContentLength());
     if (bodiesAtCallee || responseBody.isComplete()) {
@@ -245,7 +243,8 @@ public final class ClientExchange implements Joinable, ContentSource {
   }
 
   private Operation createOperation(Bytes request, Bytes response) {
-    return new Operation(Protocol.HTTP, head.target(), request, response, outcome);
+    Bytes hints = calleeRecorded && !bodiesAtCallee ? Operation.INSTRUMENTED_CALLEE_HINT : Bytes.EMPTY;
+    return new Operation(Protocol.HTTP, head.target(), request, response, outcome, hints);
   }
 
   private HttpBody getBody(BodyCapture capture, List<HttpHeader> headers, Redactor redactor) {

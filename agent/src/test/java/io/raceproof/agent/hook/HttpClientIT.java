@@ -12,6 +12,7 @@ import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.gate.ReplayEnvironment;
 import io.raceproof.protocol.http.HttpBody;
 import io.raceproof.protocol.http.RecordedRequest;
@@ -139,6 +140,18 @@ class HttpClientIT {
             mode == InstrumentedJvm.Mode.RECORD
                 ? HttpBody.AT_CALLEE
                 : HttpBody.of(Bytes.ofUtf8("echo payload")));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void marksAnInstrumentedCalleeThatIgnoredTheBody(Client client) throws Exception {
+    Operation call =
+        app.waitForEvent(sendCall(client, app.getUrl() + "/ignore-body"), EventKind.CALL, "/ignore-body").operation();
+
+    assertThat(
+            call.seedHints().equals(Operation.INSTRUMENTED_CALLEE_HINT)
+                || RecordedResponse.decode(call.response()).body().equals(HttpBody.AT_CALLEE))
+        .isEqualTo(mode == InstrumentedJvm.Mode.RECORD);
   }
 
   @ParameterizedTest

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -210,9 +211,10 @@ final class CandidateAssembly {
       return windows;
     }
     Completeness open = new Completeness(State.OPEN, List.of());
-    String missingPart = TraceCompleteness.findMissingPart(trace);
+    AbsentCallees callees = AbsentCallees.of(trace);
+    String missingPart = Optional.ofNullable(TraceCompleteness.findMissingPart(trace)).or(callees::findMissingEntry).orElse(null);
     if (missingPart == null) {
-      if (isRecent(TraceCompleteness.getAbandonedCallMicros(trace), view)) {
+      if (isRecent(callees.getAbandonedCallMicros(), view)) {
         return open;
       }
       wholeTraceIds.add(trace.traceId());

@@ -5,7 +5,6 @@ import io.raceproof.analysis.window.WindowView;
 import io.raceproof.protocol.clock.StepPath;
 import io.raceproof.protocol.cluster.ServicePatterns;
 import io.raceproof.protocol.cluster.WindowDefect;
-import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.KeyPattern;
@@ -62,7 +61,7 @@ public final class TraceCompleteness {
 
   /**
    * Judges the windows of a non-empty trace, for its emitters and for the patterns that it
-   * accesses.
+   * accesses. Any emitter may be an unknown callee.
    */
   static Completeness judgeWindows(Trace trace, WindowView view) {
     Set<Long> emitterIds =
@@ -70,6 +69,7 @@ public final class TraceCompleteness {
             .map(event -> event.origin().emitterId())
             .collect(Collectors.toSet());
     Set<Long> patternIds = listPatternIds(trace.events());
+    boolean unknownCallee = AbsentCallees.of(trace).hasUnknownCallee();
     return view.judgeWindows(
         getStartMicros(trace),
         getEndMicros(trace),
@@ -77,7 +77,7 @@ public final class TraceCompleteness {
             switch (defect.scope()) {
               case ALL -> true;
               case PATTERNS ->
-                  emitterIds.stream().anyMatch(defect::affectsEmitter)
+                  unknownCallee || emitterIds.stream().anyMatch(defect::affectsEmitter)
                       || !Collections.disjoint(patternIds, defect.ids());
               case KEYS -> false;
             });
@@ -113,19 +113,6 @@ public final class TraceCompleteness {
       }
     }
     return null;
-  }
-
-  /** Returns the end of the last call that got no reply and whose callee may still run, or 0. */
-  static long getAbandonedCallMicros(Trace trace) {
-    return trace.events().stream()
-        .filter(
-            event ->
-                event.kind() == EventKind.CALL
-                    && event.operation().completion() != Completion.REPLIED)
-        .filter(call -> trace.findEvent(call.getPath().appendStep(0)).isEmpty())
-        .mapToLong(call -> call.position().endMicros())
-        .max()
-        .orElse(0);
   }
 
   private static Set<Long> listPatternIds(List<Event> events) {

@@ -18,6 +18,9 @@ public record Operation(
     Bytes response,
     Completion completion,
     Bytes seedHints) {
+  /** The hints of a call that holds its own bodies, although an instrumented callee replied. */
+  public static final Bytes INSTRUMENTED_CALLEE_HINT = Bytes.wrap(new byte[] {1});
+
   public Operation(
       Protocol protocol, String target, Bytes request, Bytes response, Completion completion) {
     this(protocol, target, request, response, completion, Bytes.EMPTY);
