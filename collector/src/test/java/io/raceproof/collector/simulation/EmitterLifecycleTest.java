@@ -8,6 +8,7 @@ import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.status.EmitterStatus;
 import io.raceproof.protocol.status.EventCounts;
 import io.raceproof.protocol.witness.MissingEvidence;
+import io.raceproof.testsupport.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -178,6 +179,60 @@ class EmitterLifecycleTest {
     assertThat(cluster.controller.getStatus().events())
         .returns(analyzedCount, EventCounts::analyzed)
         .returns(countEmittedEvents() - analyzedCount, EventCounts::pending);
+  }
+
+  @Test
+  @KnownBug("P4")
+  void vanishedHostWithUnknownPatternsBlocksNoRace() {
+    SimulatedEmitter added = addIsolatedEmitter();
+    added.process.killProcess();
+    assertThat(runRace(added)).isEmpty();
+  }
+
+  /** The cluster receives the same messages as with a vanished host. See journal/bug-P4.md. */
+  @Test
+  void isolatedHostWithUnknownPatternsBlocksARaceOnAPatternThatItAccesses() {
+    SimulatedEmitter added = addIsolatedEmitter();
+    simulation.workload.emitRead(added, Bytes.EMPTY);
+    assertThat(runRace(added)).containsOnly(added.origin.emitterId());
+  }
+
+  @Test
+  @KnownBug("P5")
+  void windowsWaitForAnEmitterThatNeverConnected() {
+    SimulatedEmitter added = cluster.addEmitter(emitter.origin.service());
+    added.setDisconnected(true);
+    simulation.workload.emitRead(added, Bytes.EMPTY);
+    assertThat(runRace(added)).isNotEmpty();
+  }
+
+  @Test
+  @KnownBug("P5")
+  void windowsWaitForAnIsolatedEmitterThatWasWronglyRetired() {
+    emitter.setDisconnected(true);
+    queue.runFor(10 * SECOND);
+    emitter.retireAsOperator();
+    queue.runFor(5 * SECOND);
+    simulation.workload.emitRead(emitter, Bytes.EMPTY);
+    assertThat(runRace(emitter)).isNotEmpty();
+  }
+
+  @Test
+  @KnownBug("P6")
+  void raceAfterADeathThatNoProberSawBecomesComplete() {
+    emitter.setDisconnected(true);
+    emitter.process.killProcess();
+    queue.scheduleTask(8 * SECOND, () -> emitter.setDisconnected(false));
+    queue.runFor(3 * SECOND);
+    assertThat(runRace(emitter)).isEmpty();
+  }
+
+  private SimulatedEmitter addIsolatedEmitter() {
+    SimulatedEmitter added = cluster.addEmitter("idle");
+    queue.runFor(3 * SECOND);
+    added.setDisconnected(true);
+    queue.runFor(60 * SECOND);
+    return added;
   }
 
   private void retireWhileDisconnected(int seconds) {
