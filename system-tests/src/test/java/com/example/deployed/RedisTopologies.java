@@ -23,8 +23,9 @@ import redis.clients.jedis.RedisSentinelClient;
 
 /**
  * Credits a balance through each Redis topology and client. A scenario named {@code NAME-fixed}
- * increments instead of rewriting. The first argument is the service's port, after which come those of a
- * primary, its replica, a sentinel and a cluster node. The second is the directory of the barriers.
+ * increments instead of rewriting. The first argument is the service's port, after which come those
+ * of a primary, its replica, a sentinel and a cluster node. The second is the directory of the
+ * barriers.
  */
 public final class RedisTopologies {
   private static final String HOST = "127.0.0.1";
@@ -46,7 +47,8 @@ public final class RedisTopologies {
     ScenarioServer.startServer(
         port,
         (scenario, key) -> {
-          Client client = clients.get(scenario.replace("-fixed", "").replace("migrated-", "cluster-"));
+          Client client =
+              clients.get(scenario.replace("-fixed", "").replace("migrated-", "cluster-"));
           Object balance = client.get.apply(key);
           Thread.sleep(OVERLAP_MILLIS);
           if (scenario.startsWith("migrated-")) {

@@ -243,7 +243,8 @@ public final class ClientExchange implements Joinable, ContentSource {
   }
 
   private Operation createOperation(Bytes request, Bytes response) {
-    Bytes hints = calleeRecorded && !bodiesAtCallee ? Operation.INSTRUMENTED_CALLEE_HINT : Bytes.EMPTY;
+    Bytes hints =
+        calleeRecorded && !bodiesAtCallee ? Operation.INSTRUMENTED_CALLEE_HINT : Bytes.EMPTY;
     return new Operation(Protocol.HTTP, head.target(), request, response, outcome, hints);
   }
 

@@ -146,7 +146,9 @@ class HttpClientIT {
   @EnumSource
   void marksAnInstrumentedCalleeThatIgnoredTheBody(Client client) throws Exception {
     Operation call =
-        app.waitForEvent(sendCall(client, app.getUrl() + "/ignore-body"), EventKind.CALL, "/ignore-body").operation();
+        app.waitForEvent(
+                sendCall(client, app.getUrl() + "/ignore-body"), EventKind.CALL, "/ignore-body")
+            .operation();
 
     assertThat(
             call.seedHints().equals(Operation.INSTRUMENTED_CALLEE_HINT)

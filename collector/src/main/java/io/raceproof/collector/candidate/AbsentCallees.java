@@ -61,7 +61,9 @@ record AbsentCallees(List<Event> calls) {
 
   private static boolean hasInstrumentedCallee(Event call) {
     return call.operation().seedHints().equals(Operation.INSTRUMENTED_CALLEE_HINT)
-        || decodeResponse(call).filter(reply -> reply.body().equals(HttpBody.AT_CALLEE)).isPresent();
+        || decodeResponse(call)
+            .filter(reply -> reply.body().equals(HttpBody.AT_CALLEE))
+            .isPresent();
   }
 
   /** An emitter without the agent may record any bytes. */

@@ -72,7 +72,7 @@ final class CandidateAssembly {
     return Stream.concat(
             closure.listRequiredTraces().stream(), closure.listRelatedTraces().stream())
         .filter(trace -> !trace.events().isEmpty())
-        .mapToLong(TraceCompleteness::getStartMicros)
+        .mapToLong(TraceStart::computeMicros)
         .reduce(offer.witness().startMicros(), Math::min);
   }
 
@@ -192,7 +192,7 @@ final class CandidateAssembly {
       pending |=
           state == State.OPEN
               && (isRecent(offer.witness().endMicros(), view)
-                  || TraceCompleteness.getStartMicros(trace) < view.coverage().fromMicros());
+                  || TraceStart.computeMicros(trace) < view.coverage().fromMicros());
     }
     if (pending && missing.isEmpty()) {
 
@@ -212,7 +212,10 @@ final class CandidateAssembly {
     }
     Completeness open = new Completeness(State.OPEN, List.of());
     AbsentCallees callees = AbsentCallees.of(trace);
-    String missingPart = Optional.ofNullable(TraceCompleteness.findMissingPart(trace)).or(callees::findMissingEntry).orElse(null);
+    String missingPart =
+        Optional.ofNullable(TraceCompleteness.findMissingPart(trace))
+            .or(callees::findMissingEntry)
+            .orElse(null);
     if (missingPart == null) {
       if (isRecent(callees.getAbandonedCallMicros(), view)) {
         return open;

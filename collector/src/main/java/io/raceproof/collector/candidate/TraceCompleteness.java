@@ -71,13 +71,14 @@ public final class TraceCompleteness {
     Set<Long> patternIds = listPatternIds(trace.events());
     boolean unknownCallee = AbsentCallees.of(trace).hasUnknownCallee();
     return view.judgeWindows(
-        getStartMicros(trace),
+        TraceStart.computeMicros(trace),
         getEndMicros(trace),
         defect ->
             switch (defect.scope()) {
               case ALL -> true;
               case PATTERNS ->
-                  unknownCallee || emitterIds.stream().anyMatch(defect::affectsEmitter)
+                  unknownCallee
+                      || emitterIds.stream().anyMatch(defect::affectsEmitter)
                       || !Collections.disjoint(patternIds, defect.ids());
               case KEYS -> false;
             });
@@ -86,7 +87,7 @@ public final class TraceCompleteness {
   /** Returns the losses of any emitter that could explain a missing part of a non-empty trace. */
   static List<MissingEvidence> listLosses(Trace trace, WindowView view) {
     return view.judgeWindows(
-            getStartMicros(trace),
+            TraceStart.computeMicros(trace),
             getEndMicros(trace),
             defect -> defect.scope() != WindowDefect.Scope.KEYS)
         .missingEvidence();
@@ -120,13 +121,6 @@ public final class TraceCompleteness {
         .flatMap(event -> event.accesses().stream())
         .map(access -> KeyPattern.hashPattern(access.resource().key()))
         .collect(Collectors.toSet());
-  }
-
-  static long getStartMicros(Trace trace) {
-    return trace.events().stream()
-        .mapToLong(event -> event.position().traceStartMicros())
-        .min()
-        .orElseThrow();
   }
 
   private static long getEndMicros(Trace trace) {

@@ -2,6 +2,9 @@ package io.raceproof.collector.candidate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.raceproof.analysis.window.Completeness;
+import io.raceproof.analysis.window.SealAggregator;
+import io.raceproof.analysis.window.WindowView;
 import io.raceproof.collector.simulation.TraceBuilder;
 import io.raceproof.protocol.clock.Label;
 import io.raceproof.protocol.event.Event;
@@ -10,7 +13,10 @@ import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.event.Trace;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TraceCompletenessTest {
   private static final Origin CALLER = new Origin(1, "checkout", "checkout-1", "");
@@ -33,6 +39,33 @@ class TraceCompletenessTest {
     assertThat(findMissingPartWithout(0)).isEqualTo("its root entry");
     assertThat(findMissingPartWithout(1)).isEqualTo("the call to stock at step 1.0");
     assertThat(findMissingPartWithout(2)).isEqualTo("the entry of stock that encloses step 1.2.1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1 2, COMPLETE",
+    "1 3, COMPLETE",
+    "1.1 2, COMPLETE",
+    "2 3, INCOMPLETE",
+    "1.2 2, INCOMPLETE",
+    "1.1 3, INCOMPLETE"
+  })
+  void longRequestNeedsOldWindowsOnlyIfAStepIsMissing(String paths, Completeness.State expected) {
+    long eventMicros = 130_000_000;
+    SealAggregator seals = new SealAggregator(0);
+    seals.evictBefore(eventMicros / 2);
+    seals.confirmRoster(2 * eventMicros);
+    WindowView view = new WindowView(seals.getCoverage(0, 2 * eventMicros), 0);
+    TraceBuilder builder = new TraceBuilder(1, 0, "POST /import");
+    List<Event> events =
+        Stream.of(paths.split(" "))
+            .map(path -> Stream.of(path.split("\\.")).mapToInt(Integer::parseInt).toArray())
+            .map(path -> new TraceBuilder.Step(CALLER, Label.of(path), eventMicros, eventMicros))
+            .map(step -> builder.createMessage(EventKind.COMMAND, step))
+            .toList();
+
+    assertThat(TraceCompleteness.judgeWindows(new Trace(1, events), view).state())
+        .isEqualTo(expected);
   }
 
   private static String findMissingPartWithout(int index) {

@@ -122,7 +122,8 @@ class AbsentCalleeTest {
       case BODIES_AT_CALLEE -> createRepliedCall(200, HttpBody.AT_CALLEE, Bytes.EMPTY);
       case BODIES_AT_CALLER -> createRepliedCall(200, empty, Operation.INSTRUMENTED_CALLEE_HINT);
       case TIMEOUT ->
-          new Operation(Protocol.HTTP, "billing:80", Bytes.EMPTY, Bytes.EMPTY, Completion.TIMED_OUT);
+          new Operation(
+              Protocol.HTTP, "billing:80", Bytes.EMPTY, Bytes.EMPTY, Completion.TIMED_OUT);
       case PROXY_TIMEOUT -> createRepliedCall(504, empty, Bytes.EMPTY);
       case THIRD_PARTY -> createRepliedCall(200, empty, Bytes.EMPTY);
     };
@@ -130,6 +131,7 @@ class AbsentCalleeTest {
 
   private static Operation createRepliedCall(int status, HttpBody body, Bytes hints) {
     Bytes response = new RecordedResponse(status, List.of(), body).encode();
-    return new Operation(Protocol.HTTP, "billing:80", Bytes.EMPTY, response, Completion.REPLIED, hints);
+    return new Operation(
+        Protocol.HTTP, "billing:80", Bytes.EMPTY, response, Completion.REPLIED, hints);
   }
 }
