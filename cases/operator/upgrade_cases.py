@@ -329,3 +329,44 @@ def run_status_after_election(cluster, control):
     cluster.stop_node(next(name for name in cluster.controllers if (name == leader) != control))
     if status := wait_until(lambda: "no_events" in json.dumps(status := cluster.get_json("/api/v1/status")) and status, 12, 0.1):
         cluster.add_violation(f"status reports {status['alerts']}")
+
+
+def check_unsuppressed_key(cluster, key_count, interval_seconds, control):
+    cluster.extra_configuration = dict(suppressions=[dict(keys="account:9*", reason="test accounts")])
+    cluster.write_configuration()
+    cluster.start_separate(1, 2)
+    sending = True
+
+    def send_suppressed_races():
+        for index in range(100_000):
+            if not sending or not cluster.running:
+                return
+            key_id = 9000 + index % key_count
+            cluster.call_redis(f"SETNX account:{key_id} 100")
+            for thread in [start_thread(cluster.send_request, cluster.instances["w0"][0], "POST", f"/transfer/{key_id}", amount) for amount in ("7", "30")]:
+                thread.join()
+            time.sleep(interval_seconds)
+
+    def send_lost_update():
+        send_race(cluster, "transfer", "account", (7, 30), 1001)
+        return cluster.call_redis("GET account:1001") != "137"
+    start_thread(send_suppressed_races)
+    require(wait_until(lambda: any(finding["state"] == "suppressed" for finding in cluster.list_findings() or []), 150), "no suppressed report")
+    time.sleep(60)
+    sending = not control
+    time.sleep(3)
+    require(wait_until(send_lost_update, 20), "the requests did not overlap")
+    if not wait_until(lambda: cluster.shown, 300, 1):
+        cluster.add_violation("300 s after a lost update on an unsuppressed key, the only report is suppressed")
+
+
+@register_case
+def run_hot_suppressed_key(cluster, control):
+    """Races once on an unsuppressed key while a suppressed one races five times a second. Control: that traffic has ended."""
+    check_unsuppressed_key(cluster, 1, 0.05, control)
+
+
+@register_case
+def run_many_suppressed_keys(cluster, control):
+    """Races once on an unsuppressed key while another suppressed key races each second. Control: that traffic has ended."""
+    check_unsuppressed_key(cluster, 900, 1, control)

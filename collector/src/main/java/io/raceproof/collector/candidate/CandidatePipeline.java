@@ -93,10 +93,13 @@ public final class CandidatePipeline {
   public long getEarliestPinnedMicros() {
     long now = getNowMicros();
     long horizonMicros = TimeUnit.MICROSECONDS.convert(settings.horizon());
+    long deferredMicros =
+        queues.values().stream()
+            .mapToLong(WitnessQueue::getUntestedStartMicros)
+            .reduce(getEarliestMicros(queue -> queue.isRecentlyOffered(now)), Math::min);
     // A deferred witness needs only its own traces, not a horizon of related ones.
     return Math.min(
-            getEarliestMicros(WitnessQueue::isPinned) - horizonMicros,
-            getEarliestMicros(queue -> queue.isRecentlyOffered(now)))
+            getEarliestMicros(WitnessQueue::isPinned) - horizonMicros, deferredMicros)
         + horizonMicros;
   }
 

@@ -52,6 +52,10 @@ final class WitnessQueue {
   private record UnconfirmedCount(long id, long count, long sentMicros) {}
 
   private @Nullable UnconfirmedCount unconfirmed;
+
+  /** The last offered witness, if the controller deferred it without a verdict on its class. */
+  private @Nullable Witness untestedWitness;
+
   private long occurrenceCount;
   private long nextOfferMicros;
   private long nextIncompleteOfferMicros;
@@ -118,6 +122,14 @@ final class WitnessQueue {
     return witnesses.isEmpty() && retries.isEmpty();
   }
 
+  /**
+   * Returns the time from which an untested class needs the log, or {@link Long#MAX_VALUE}. A
+   * backlog of first offers can delay its next offer past the retention.
+   */
+  long getUntestedStartMicros() {
+    return untestedWitness != null && !witnesses.isEmpty() ? untestedWitness.startMicros() : Long.MAX_VALUE;
+  }
+
   long getEarliestStartMicros() {
     return Stream.concat(witnesses.stream(), retries.keySet().stream())
         .mapToLong(Witness::startMicros)
@@ -177,6 +189,7 @@ final class WitnessQueue {
         retained ? Long.MAX_VALUE : Math.min(firstOfferMicros, monotonicMicros - ageMicros);
     occurrenceCount -= offer.occurrenceCount();
     unconfirmed = null;
+    untestedWitness = decision.untested() ? offer.witness() : null;
     long retryMicros =
         monotonicMicros
             + TimeUnit.MILLISECONDS.toMicros(
@@ -237,7 +250,7 @@ final class WitnessQueue {
   void removeWitnessesBefore(long micros, long monotonicMicros) {
     if (!isRecentlyOffered(monotonicMicros)) {
       retries.keySet().removeIf(witness -> witness.startMicros() < micros);
-      witnesses.removeIf(witness -> witness.startMicros() < micros);
+      witnesses.removeIf(witness -> witness.startMicros() < Math.min(micros, getUntestedStartMicros()));
     }
   }
 

@@ -80,6 +80,19 @@ class WitnessQueueTest {
     assertThat(queue.isEmpty()).isTrue();
   }
 
+  @Test
+  void deferredWitnessOfAnUntestedClassIsKeptUntilItsNextOffer() {
+    addWitness(RARE_KEY, 0);
+    queue.applyDecision(queue.findOffer(judge, 0), new OfferDecision(false, 0).markUntested(), /* arrivedLate= */ false, 0);
+
+    queue.removeWitnessesBefore(SECOND, 200 * SECOND);
+    assertThat(queue.isEmpty()).isFalse();
+
+    queue.applyDecision(queue.findOffer(judge, 200 * SECOND), new OfferDecision(false, 0), /* arrivedLate= */ false, 200 * SECOND);
+    queue.removeWitnessesBefore(SECOND, 200 * SECOND);
+    assertThat(queue.isEmpty()).isTrue();
+  }
+
   private Witness acceptOffer() {
     WitnessOffer offer = queue.findOffer(judge, 0);
     queue.applyDecision(offer, new OfferDecision(true, 0), /* arrivedLate= */ false, 0);

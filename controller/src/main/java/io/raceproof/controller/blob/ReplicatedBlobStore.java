@@ -1,5 +1,6 @@
 package io.raceproof.controller.blob;
 
+import java.util.Objects;
 import io.raceproof.controller.raft.PeerMethod;
 import io.raceproof.controller.raft.PeerTransport;
 import io.raceproof.controller.raft.Voter;
@@ -46,13 +47,18 @@ public final class ReplicatedBlobStore implements BlobStore, AutoCloseable {
   private final ExecutorService threads =
       Executors.newCachedThreadPool(task -> DaemonThreads.createThread("blob-transfer", task));
   private final BlobRepair repair;
+  private final VerificationProgress progress = new VerificationProgress();
   private volatile Set<BlobId> lostIds = Set.of();
 
   /** Null once this controller has had a verified copy of every blob that any voter has. */
   private volatile @Nullable String recoveryProblem = "it has not verified its blobs yet";
 
-  /** Asks a controller to verify its files of {@code ids}, and to fetch the others. */
-  private record RepairRequest(List<Voter> sources, List<BlobId> ids) {}
+  /** Asks a controller to verify its files of {@code ids}, and to fetch the others. Earlier releases send no {@code targets}. */
+  private record RepairRequest(List<Voter> sources, List<Voter> targets, List<BlobId> ids) {
+    RepairRequest {
+      targets = Objects.requireNonNullElse(targets, List.of());
+    }
+  }
 
   /** What the store needs from the Raft group and its state. */
   public interface Group {
@@ -126,7 +132,7 @@ public final class ReplicatedBlobStore implements BlobStore, AutoCloseable {
     group.awaitReadIndex();
     VoterStatus status = group.getStatus();
     Set<BlobId> ids = new HashSet<>(group.listReferences());
-    ids.forEach(repair::verifyBlob);
+    progress.verifyRemaining(voters, ids, repair::verifyBlob);
     BlobRepair.Result result = repair.repairBlobs(ids, omitSelf(status.voters()));
     try {
       result.requireResolved(status.id());
@@ -142,14 +148,14 @@ public final class ReplicatedBlobStore implements BlobStore, AutoCloseable {
         voters,
         holderCount,
         PeerMethod.REPAIR_BLOBS,
-        voter -> requestRepair(voter, status.voters(), ids));
+        voter -> requestRepair(voter, status.voters(), voters, ids));
   }
 
-  private byte[] requestRepair(Voter voter, List<Voter> sources, Set<BlobId> ids)
+  private byte[] requestRepair(Voter voter, List<Voter> sources, List<Voter> targets, Set<BlobId> ids)
       throws IOException {
     for (List<BlobId> chunk : BlobRepair.splitIds(ids)) {
       callVoter(
-          voter, PeerMethod.REPAIR_BLOBS, Json.encodeValue(new RepairRequest(sources, chunk)));
+          voter, PeerMethod.REPAIR_BLOBS, Json.encodeValue(new RepairRequest(sources, targets, chunk)));
       Set<BlobId> missingIds = new HashSet<>(chunk);
       missingIds.removeAll(repair.selectStored(voter, chunk));
       if (!missingIds.isEmpty() && !Collections.disjoint(missingIds, group.listReferences())) {
@@ -170,7 +176,7 @@ public final class ReplicatedBlobStore implements BlobStore, AutoCloseable {
       }
       case REPAIR_BLOBS -> {
         RepairRequest decoded = Json.decodeValue(request, RepairRequest.class);
-        decoded.ids().forEach(repair::verifyBlob);
+        progress.verifyRemaining(decoded.targets(), decoded.ids(), repair::verifyBlob);
         repair
             .repairBlobs(decoded.ids(), omitSelf(decoded.sources()))
             .requireResolved(group.getStatus().id());
@@ -187,6 +193,7 @@ public final class ReplicatedBlobStore implements BlobStore, AutoCloseable {
     }
     VoterStatus status = group.getStatus();
     Set<BlobId> referenced = group.listReferences();
+    progress.countScan();
     try {
       repair.scrubBlobs(referenced);
       BlobRepair.Result result = repair.repairBlobs(referenced, omitSelf(status.voters()));

@@ -46,15 +46,17 @@ final class AdmissionService implements CandidateSink {
   private final Reservations reservations = new Reservations();
   private final FirstOfferTimes firstOfferTimes = new FirstOfferTimes();
   private final OfferPolicy policy;
+  private final SuppressionFilter suppressions;
   private final OccurrenceDeduplicator deduplicator;
   private final Map<Signature, Long> unsavedOccurrences = new LinkedHashMap<>();
 
-  AdmissionService(StateAccess access, NodeService nodes, UntestedClasses untested) {
+  AdmissionService(StateAccess access, NodeService nodes, UntestedClasses untested, SuppressionFilter suppressions) {
+    this.suppressions = suppressions;
     this.access = access;
     this.deduplicator = new OccurrenceDeduplicator(access.getTime());
     this.nodes = nodes;
     this.untested = untested;
-    this.policy = new OfferPolicy(reservations, untested);
+    this.policy = new OfferPolicy(reservations, untested, suppressions);
   }
 
   @Override
@@ -107,7 +109,15 @@ final class AdmissionService implements CandidateSink {
     Witness witness = candidate.witness();
     if (!candidate.missingEvidence().isEmpty()) {
       markIncomplete(candidate);
-    } else if (access.callLocked(state -> hasCapacity(state, witness))) {
+    } else if (!access.callLocked(state -> suppressions.isRedundant(state, candidate, access.getTime()))) {
+      enqueueCandidate(candidate);
+    }
+    access.runLocked(state -> reservations.releaseWitness(witness));
+  }
+
+  private void enqueueCandidate(PackedCandidate candidate) throws IOException {
+    Witness witness = candidate.witness();
+    if (access.callLocked(state -> hasCapacity(state, witness))) {
       BlobId stored = access.storeBlob(candidate.compressed().unwrap());
       access.commitCommand(
           new StateCommand.EnqueueCandidate(
@@ -119,7 +129,6 @@ final class AdmissionService implements CandidateSink {
               witness, candidate.conflict(), FULL_QUEUE_REASON, access.getTime()));
       access.runLocked(state -> untested.markDeferred(witness, access.getTime()));
     }
-    access.runLocked(state -> reservations.releaseWitness(witness));
   }
 
   private void markIncomplete(PackedCandidate candidate) throws IOException {

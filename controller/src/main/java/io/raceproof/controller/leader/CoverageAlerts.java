@@ -1,5 +1,6 @@
 package io.raceproof.controller.leader;
 
+import io.raceproof.protocol.status.EmitterStatus;
 import io.raceproof.protocol.cluster.NodeReport;
 import io.raceproof.protocol.status.ServiceCoverage;
 import io.raceproof.protocol.status.ServiceCoverage.Cause;
@@ -43,12 +44,21 @@ final class CoverageAlerts {
     return alerts;
   }
 
-  static List<String> listIdentityAlerts(List<String> mismatchedServices) {
-    return mismatchedServices.isEmpty()
-        ? List.of()
-        : List.of(
+  static List<String> listIdentityAlerts(StoreIdentityTracker identities, List<EmitterStatus> emitters) {
+    List<String> alerts = new ArrayList<>();
+    List<String> mismatchedServices = identities.listMismatchedServices(emitters);
+    if (!mismatchedServices.isEmpty()) {
+      alerts.add(
             "Some instances identify a store by its address (%s) and others by its server, so races between them are missed; deploy the current agent, and give all Redis users +info."
                 .formatted(joinNames(mismatchedServices)));
+    }
+    List<String> splitServices = identities.listSplitServices(emitters);
+    if (!splitServices.isEmpty()) {
+      alerts.add(
+          "Some instances name different MariaDB servers for one table (%s), so races between them are missed; deploy the current agent to all of them. Separate servers end this alert with log_bin and their own server_id."
+              .formatted(joinNames(splitServices)));
+    }
+    return alerts;
   }
 
   private static String joinNames(List<String> names) {

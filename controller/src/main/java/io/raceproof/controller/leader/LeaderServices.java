@@ -47,7 +47,7 @@ public final class LeaderServices {
     collectors = new CollectorService(access, coverage);
     UntestedClasses untested = new UntestedClasses();
     leases = new LeaseService(access, nodes, untested);
-    admission = new AdmissionService(access, nodes, untested);
+    admission = new AdmissionService(access, nodes, untested, new SuppressionFilter(configuration));
     reviewer = new ReportReviewer(access, nodes, coverage);
     retries = new RetryService(access, nodes);
     lostBlobs = new LostBlobReviewer(access, blobs);

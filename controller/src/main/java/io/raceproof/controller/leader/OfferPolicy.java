@@ -34,9 +34,11 @@ final class OfferPolicy {
 
   private final Reservations reservations;
   private final UntestedClasses untested;
+  private final SuppressionFilter suppressions;
   private Instant lastRetryAt = Instant.EPOCH;
 
-  OfferPolicy(Reservations reservations, UntestedClasses untested) {
+  OfferPolicy(Reservations reservations, UntestedClasses untested, SuppressionFilter suppressions) {
+    this.suppressions = suppressions;
     this.reservations = reservations;
     this.untested = untested;
   }
@@ -59,7 +61,7 @@ final class OfferPolicy {
       return holder.get().equals(witness) ? ACCEPTED : deferOffer(DEFERRED_MILLIS, now);
     }
     if (offer.complete()) {
-      return decideReplay(state.getJobs(), history, reported, offer, capacity, now);
+      return decideReplay(state, history, reported, offer, capacity, now);
     }
     if (state.getSignatures().findHistory(history.getId()).isEmpty()) {
       return reservations.tryReserve(offer, Quota.NEW_INCOMPLETE, now)
@@ -73,17 +75,24 @@ final class OfferPolicy {
   }
 
   private OfferDecision decideReplay(
-      JobTable jobs,
+      ControllerState state,
       SignatureHistory history,
       boolean reported,
       WitnessOffer offer,
       QueueCapacity capacity,
       Instant now) {
     Witness witness = offer.witness();
+    JobTable jobs = state.getJobs();
     ClassHistory classHistory = history.getClassHistory(witness);
     long classJobCount = jobs.countClassJobs(history.getId(), classHistory.witnessClass());
     if (classJobCount >= classHistory.getMaxQueuedCount()) {
       return deferOffer(DEFERRED_MILLIS, now);
+    }
+    if (suppressions.needsKey(state, witness, now)
+        && capacity.canAdmit(Priority.RESAMPLE, /* recent= */ false, reservations.getCount())
+        && reservations.tryReserve(offer, Quota.OTHER_REPLAY, now)) {
+      suppressions.recordLookup(witness, now);
+      return ACCEPTED;
     }
     boolean idle = jobs.listJobs().size() + reservations.getCount() < capacity.slotCount();
     if (classHistory.getDueMillis(idle, reported) > now.toEpochMilli()) {
@@ -120,7 +129,7 @@ final class OfferPolicy {
   private OfferDecision markDeferred(
       Witness witness, OfferDecision decision, boolean retained, Instant now) {
     untested.markDeferred(witness, now.plusMillis(decision.retryAfterMillis()));
-    return new OfferDecision(false, decision.retryAfterMillis(), retained);
+    return new OfferDecision(false, decision.retryAfterMillis(), retained).markUntested();
   }
 
   /** Gives the next offer its own time in a schedule that all collectors share. */

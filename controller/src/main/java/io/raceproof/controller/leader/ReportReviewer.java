@@ -1,5 +1,9 @@
 package io.raceproof.controller.leader;
 
+import io.raceproof.protocol.finding.Severity;
+import io.raceproof.protocol.finding.FindingState;
+import io.raceproof.controller.state.ControllerState;
+import java.util.HashMap;
 import io.raceproof.controller.state.Priority;
 import io.raceproof.controller.state.Report;
 import io.raceproof.controller.state.StateCommand;
@@ -21,6 +25,9 @@ final class ReportReviewer {
   private final NodeService nodes;
   private final CoverageTracker coverage;
 
+  /** By report id, the settings of this leader's last rerun. Guarded by the state's lock. */
+  private final Map<String, Long> rerunSettings = new HashMap<>();
+
   ReportReviewer(StateAccess access, NodeService nodes, CoverageTracker coverage) {
     this.access = access;
     this.nodes = nodes;
@@ -41,7 +48,8 @@ final class ReportReviewer {
                   .filter(
                       report ->
                           hasNewBuild(report, builds)
-                              || settings.filter(report::hasOutdatedSettings).isPresent())
+                              || settings.filter(report::hasOutdatedSettings).isPresent()
+ || settings.filter(current -> needsKeptCandidate(state, report, current)).isPresent())
                   .filter(report -> !report.isProofLost())
                   .map(Report::getId)
                   .filter(id -> state.getJobs().listGroupJobs(id).isEmpty())
@@ -50,7 +58,24 @@ final class ReportReviewer {
             });
     if (!reportIds.isEmpty()) {
       access.commitCommand(new StateCommand.EnqueueReruns(reportIds, access.getTime()));
+      access.runLocked(
+          state -> {
+            rerunSettings.keySet().removeIf(id -> state.getReports().findReport(id).isEmpty());
+            settings.ifPresent(current -> reportIds.forEach(id -> rerunSettings.put(id, current)));
+          });
     }
+  }
+
+  /**
+   * A declaration raises a low report through its kept candidate. A rerun restores one that was
+   * evicted, or that format 2 removed.
+   */
+  private boolean needsKeptCandidate(ControllerState state, Report report, long settings) {
+    return state.isUpgraded()
+        && report.getState() == FindingState.CONFIRMED
+        && report.getSeverity() == Severity.LOW
+        && !Objects.equals(rerunSettings.get(report.getId()), settings)
+        && state.getSignatures().getHistory(report.getProof().witness().signature()).listKeptCandidates().isEmpty();
   }
 
   void markLateEvidence() throws IOException {

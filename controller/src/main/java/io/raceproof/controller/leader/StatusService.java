@@ -50,6 +50,7 @@ final class StatusService implements StatusSource {
   private final StateAccess access;
   private final Sources sources;
   private final Instant reportsDueAt;
+  private final FindingCounter findingCounter;
 
   record Sources(
       String leaderId,
@@ -65,6 +66,7 @@ final class StatusService implements StatusSource {
   StatusService(StateAccess access, Sources sources) {
     this.access = access;
     this.sources = sources;
+    findingCounter = new FindingCounter(access::getTime, () -> FindingService.countStates(sources.findings().listAll()));
     reportsDueAt = access.getTime().plus(FIRST_REPORT_TIMEOUT);
   }
 
@@ -72,7 +74,7 @@ final class StatusService implements StatusSource {
   public ClusterStatus getStatus() throws IOException {
     sources.counts().refreshCounts();
     Map<FindingState, Integer> findingCounts =
-        FindingService.countStates(sources.findings().listAll());
+        findingCounter.countFindings();
     return access.readLinearizable(
         state -> {
           List<CollectorStatus> collectors = sources.coverage().listStatuses(state);
@@ -110,7 +112,7 @@ final class StatusService implements StatusSource {
           List<String> alerts = new ArrayList<>(CoverageAlerts.listAlerts(reports, services));
           alerts.addAll(
               CoverageAlerts.listIdentityAlerts(
-                  sources.coverage().getStoreIdentities().listMismatchedServices(emitters)));
+                  sources.coverage().getStoreIdentities(), emitters));
           alerts.addAll(LostBlobReviewer.listAlerts(state));
           alerts.addAll(
               Alerts.listAlerts(

@@ -1,5 +1,6 @@
 package io.raceproof.controller.leader;
 
+import java.util.regex.Matcher;
 import io.raceproof.protocol.cluster.StoreUsage;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.status.EmitterStatus;
@@ -16,16 +17,23 @@ import java.util.stream.Collectors;
 
 /**
  * Finds key patterns whose store some emitters identify by its address, and others by what its
- * server reports. Their accesses never conflict. The caller holds the state's lock.
+ * server reports, or by two ids of one process. Their accesses never conflict. The caller holds the state's lock.
  */
 final class StoreIdentityTracker {
   private static final Pattern ADDRESS = Pattern.compile("://[^/]*:\\d+(?:/|$)");
+
+  /**
+   * MariaDB without a binary log. With MySQL's driver, the agent of 79ac6e69 computes another id.
+   */
+  private static final Pattern PROCESS_ID = Pattern.compile("mysql://([0-9a-f]{11,16})/");
+
   private static final Duration RETENTION = Duration.ofMinutes(5);
   private static final int MAX_SAMPLE_COUNT = 50_000;
 
   private record KeyScope(int storeKindHash, long patternId) {}
 
-  private record Sample(long emitterId, KeyScope scope, boolean identifiedByAddress) {}
+  /** {@code processId} is 0 unless the store matches {@link #PROCESS_ID}. */
+  private record Sample(long emitterId, KeyScope scope, boolean identifiedByAddress, long processId) {}
 
   /** Oldest first. */
   private final Map<Sample, Instant> sampleTimes = new LinkedHashMap<>();
@@ -34,10 +42,12 @@ final class StoreIdentityTracker {
     for (StoreUsage usage : usages) {
       int storeKindHash = Resource.omitServer(usage.store()).hashCode();
       boolean identifiedByAddress = ADDRESS.matcher(usage.store()).find();
+      Matcher process = PROCESS_ID.matcher(usage.store());
+      long processId = process.lookingAt() ? Long.parseUnsignedLong(process.group(1), 16) : 0;
       for (long patternId : usage.patternIds()) {
         Sample sample =
             new Sample(
-                usage.emitterId(), new KeyScope(storeKindHash, patternId), identifiedByAddress);
+                usage.emitterId(), new KeyScope(storeKindHash, patternId), identifiedByAddress, processId);
         sampleTimes.remove(sample);
         sampleTimes.put(sample, now);
       }
@@ -55,10 +65,7 @@ final class StoreIdentityTracker {
     if (sampleTimes.keySet().stream().map(Sample::identifiedByAddress).distinct().count() < 2) {
       return List.of();
     }
-    Map<String, String> servicesByEmitter =
-        emitters.stream()
-            .filter(emitter -> emitter.state() != EmitterStatus.State.RETIRED)
-            .collect(Collectors.toMap(EmitterStatus::id, EmitterStatus::service));
+    Map<String, String> servicesByEmitter = mapRunningServices(emitters);
     Set<KeyScope> reportedScopes = new HashSet<>();
     Map<Sample, String> servicesByAddressSample = new LinkedHashMap<>();
     for (Sample sample : sampleTimes.keySet()) {
@@ -75,5 +82,34 @@ final class StoreIdentityTracker {
         .distinct()
         .sorted()
         .toList();
+  }
+
+  /**
+   * Returns the sorted services whose running emitters have different process ids for one key
+   * pattern. An emitter that uses several shows that they are shards, or a server that restarted.
+   */
+  List<String> listSplitServices(List<EmitterStatus> emitters) {
+    Map<String, String> servicesByEmitter = mapRunningServices(emitters);
+    return sampleTimes.keySet().stream()
+        .filter(sample -> sample.processId() != 0)
+        .filter(sample -> servicesByEmitter.containsKey(EmitterStatus.formatId(sample.emitterId())))
+        .collect(Collectors.groupingBy(Sample::scope))
+        .values()
+        .stream()
+        .filter(
+            samples ->
+                samples.stream().map(Sample::processId).distinct().count() > 1
+                    && samples.stream().map(Sample::emitterId).distinct().count() == samples.size())
+        .flatMap(List::stream)
+        .map(sample -> servicesByEmitter.get(EmitterStatus.formatId(sample.emitterId())))
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  private static Map<String, String> mapRunningServices(List<EmitterStatus> emitters) {
+    return emitters.stream()
+        .filter(emitter -> emitter.state() != EmitterStatus.State.RETIRED)
+        .collect(Collectors.toMap(EmitterStatus::id, EmitterStatus::service));
   }
 }

@@ -250,6 +250,23 @@ class ReplicatedBlobStoreTest {
     assertThat(leader.references).allMatch(joiner.local::isVerified);
   }
 
+  @Test
+  void repeatedChangeOfVotersResumesItsVerificationAndAnotherChangeRepeatsIt() throws IOException {
+    Replica leader = new Replica("a");
+    leader.references.add(leader.local.storeBlob(CONTENT));
+    new Replica("b").local.storeBlob(CONTENT);
+    assertThatThrownBy(() -> leader.store.awaitRepair(VOTERS, 3)).hasMessageContaining("c did not");
+    new Replica("c");
+    // A read would replace this file.
+    corruptFile("b");
+
+    leader.store.awaitRepair(VOTERS, 3);
+    assertThat(Files.readAllBytes(getFile("b"))).isNotEqualTo(CONTENT);
+
+    leader.store.awaitRepair(VOTERS.subList(0, 2), 2);
+    assertThat(getFile("b")).hasBinaryContent(CONTENT);
+  }
+
   private Path getFile(String voterId) {
     return directory.resolve(voterId).resolve(ID.sha256() + "-" + ID.byteCount());
   }

@@ -1,5 +1,7 @@
 package io.raceproof.controller.leader;
 
+import io.raceproof.protocol.witness.Candidate;
+import io.raceproof.protocol.json.Json;
 import static io.raceproof.controller.leader.Samples.createAnomaly;
 import static io.raceproof.controller.leader.Samples.createConfirmed;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -100,6 +102,49 @@ class ReportSamplingTest {
     proveSuppressedKeys(suppressedKeyCount, 2 * suppressedKeyCount);
 
     assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.CONFIRMED);
+  }
+
+  @Test
+  void suppressedReportScreensEachNewKeyAndReplaysOnlyAnUnsuppressedOne() throws IOException {
+    leader.configuration =
+        new Configuration(Map.of(), Declarations.NONE, List.of(new Suppression(new Glob("card:9*"), "load test", null)));
+    proveSuppressedKeys(0, 10);
+
+    assertThat(submitIfAccepted("card:9500")).isTrue();
+    assertThat(submitIfAccepted("card:9500")).isFalse();
+    assertThat(leader.leaseJob()).isNull();
+
+    assertThat(submitIfAccepted("card:1002")).isTrue();
+    leader.completeJob(leader.leaseJob(), createProof(Severity.HIGH, "card:1002", 10));
+    assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.CONFIRMED);
+    assertThat(submitIfAccepted("card:1003")).isFalse();
+  }
+
+  @Test
+  void lowReportWithoutAKeptCandidateIsRerunOnceForEachSetting() throws IOException {
+    TestLeader earlier = TestLeader.createVersion2();
+    Verdict low = Samples.createVariant(Severity.LOW, Samples.SERVICE);
+    earlier.reportWorker(TestLeader.WORKER, 1);
+    earlier.replayWitness(createAnomaly(1), low);
+    for (int build : List.of(2, 1)) {
+      earlier.reportWorker(TestLeader.WORKER, build);
+      earlier.advanceSeconds(1);
+      earlier.completeJob(earlier.leaseJob(), build == 2 ? Samples.REFUTED : low);
+    }
+    earlier.submitCommand(new StateCommand.UpgradeFormat().encode());
+
+    earlier.settingsFingerprint++;
+    for (int jobCount = 0; jobCount < 2; jobCount++) {
+      earlier.reportWorker(TestLeader.WORKER, 1);
+      earlier.advanceSeconds(1);
+      ReplayJob job = earlier.leaseJob();
+      assertThat(job).isNotNull();
+      earlier.completeJob(job, Samples.createVariant(Severity.HIGH, Samples.SERVICE));
+    }
+    earlier.advanceSeconds(1);
+
+    assertThat(earlier.getOnlyFinding().severity()).isEqualTo(Severity.HIGH);
+    assertThat(earlier.leaseJob()).isNull();
   }
 
   @Test
@@ -218,5 +263,16 @@ class ReportSamplingTest {
             List.of(),
             List.of(),
             List.of()));
+  }
+
+  private boolean submitIfAccepted(String key) throws IOException {
+    Witness base = createAnomaly(1);
+    Witness witness = new Witness(base.signature(), base.classId(), base.anomaly(), key.hashCode(), base.first(), base.second(), List.of(), base.startMicros(), base.endMicros());
+    if (!leader.offerWitness(witness).accepted()) {
+      return false;
+    }
+    String json = Json.MAPPER.writeValueAsString(Samples.createCandidate(witness, Samples.SERVICE, "build-1"));
+    leader.submitCandidate(Json.MAPPER.readValue(json.replace("key:1", key), Candidate.class));
+    return true;
   }
 }

@@ -11,15 +11,17 @@ import java.time.Duration;
  *     because only the limit on concurrent assemblies delays it
  * @param classAgeMillis the time since any collector first offered the class to this leader
  * @param obsolete whether the witness, like every earlier one, precedes the deletion of its finding
+ * @param untested whether the class has no verdict, so that the collector must keep this witness
+ *     until its next offer of the class, however late that is
  */
 public record OfferDecision(
     boolean accepted,
     long retryAfterMillis,
     boolean retained,
     long classAgeMillis,
-    boolean obsolete) {
+    boolean obsolete, boolean untested) {
   public OfferDecision(boolean accepted, long retryAfterMillis, boolean retained) {
-    this(accepted, retryAfterMillis, retained, 0, false);
+    this(accepted, retryAfterMillis, retained, 0, false, false);
   }
 
   public OfferDecision(boolean accepted, long retryAfterMillis) {
@@ -27,10 +29,14 @@ public record OfferDecision(
   }
 
   public OfferDecision withClassAge(Duration age) {
-    return new OfferDecision(accepted, retryAfterMillis, retained, age.toMillis(), obsolete);
+    return new OfferDecision(accepted, retryAfterMillis, retained, age.toMillis(), obsolete, untested);
   }
 
   public OfferDecision markObsolete() {
-    return new OfferDecision(accepted, retryAfterMillis, retained, classAgeMillis, true);
+    return new OfferDecision(accepted, retryAfterMillis, retained, classAgeMillis, true, untested);
+  }
+
+  public OfferDecision markUntested() {
+    return new OfferDecision(accepted, retryAfterMillis, retained, classAgeMillis, obsolete, true);
   }
 }

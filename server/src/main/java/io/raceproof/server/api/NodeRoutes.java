@@ -1,5 +1,6 @@
 package io.raceproof.server.api;
 
+import io.raceproof.protocol.cluster.FindingStore;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.raceproof.controller.Controller;
@@ -137,8 +138,13 @@ final class NodeRoutes {
 
   private void handleControlRequest(Context context) throws IOException {
     ControlMethod method = ControlMethod.parseName(context.pathParam("method"));
+    Object service = backend.requireController().getService(method.method().getDeclaringClass());
+    // The caller may lack the catalog. If this node does, the caller must still redact with its own.
+    if (service instanceof FindingStore store && !backend.configuration().getConfiguration().services().isEmpty()) {
+      service = new RedactingFindingStore(store, backend.configuration()::getConfiguration);
+    }
     context
-        .result(method.handleRequest(backend.requireController(), context.bodyAsBytes()))
+        .result(method.handleRequest(service, context.bodyAsBytes()))
         .contentType("application/json");
   }
 }

@@ -3,7 +3,6 @@ package io.raceproof.server.rpc;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.ObjectReader;
-import io.raceproof.controller.Controller;
 import io.raceproof.protocol.cluster.CandidateSink;
 import io.raceproof.protocol.cluster.CollectorRegistry;
 import io.raceproof.protocol.cluster.ControllerGroup;
@@ -58,9 +57,8 @@ public record ControlMethod(Method method) {
         .orElseThrow(() -> new NoSuchElementException("unknown control method " + name));
   }
 
-  /** Serves one request on this node's controller. */
-  public byte[] handleRequest(Controller controller, byte[] body) throws IOException {
-    Object service = controller.getService(method.getDeclaringClass());
+  /** Serves one request on {@code service}, which implements the method's interface. */
+  public byte[] handleRequest(Object service, byte[] body) throws IOException {
     Object[] arguments;
     try {
       arguments = SharedValueJson.readValue(new ByteArrayInputStream(body), this::decodeArguments);

@@ -1,5 +1,7 @@
 package io.raceproof.server.api;
 
+import io.raceproof.protocol.finding.Severity;
+import io.raceproof.protocol.finding.Explanation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -99,7 +101,7 @@ class ApiServerTest {
         .contains("explanation", "schedule")
         .doesNotContain("certificate", "reader_examples");
     assertThat(node.seeder.store.getFinding(id).proof().readerExamples()).isEmpty();
-    assertThat(node.seeder.store.getBundle(id).proof()).isEqualTo(proof);
+    assertThat(node.seeder.store.getBundle(id).proof()).isEqualTo(proof.markRedacted());
   }
 
   @Test
@@ -156,6 +158,20 @@ class ApiServerTest {
 
     assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
         .isGreaterThan(Duration.ofSeconds(2));
+  }
+
+  @Test
+  void leaderRedactsForANodeWithoutTheCatalog() throws Exception {
+    String secret = "Wp3Yc8Fg5Jt2Nd7Qx4Vb";
+    Files.writeString(node.configurationFile, "services: {checkout: {command: [java], env: {CALLBACK_SECRET: " + secret + "}}}");
+    sendRequest(createPost("/api/v1/configuration/reload", ""));
+    Explanation explanation = new Explanation("sent ?k=" + secret, List.of(), "lock it");
+    node.seeder.addVerdict("wallet:1", new Verdict.Confirmed(SampleReports.createProof("wallet:1", Severity.HIGH, explanation)));
+    String id = getJson("/api/v1/findings?text=wallet").get(0).get("id").asText();
+
+    for (Object reply : List.of(node.seeder.store.getBundle(id), node.seeder.store.getFinding(id))) {
+      assertThat(Json.encodeValue(reply)).asString(UTF_8).contains("sent ?k=").doesNotContain(secret);
+    }
   }
 
   @Test

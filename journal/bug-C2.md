@@ -1,0 +1,12 @@
+# On saturated CPUs, races were lost and `nodes remove` never finished
+
+- **Found:** by `bin/fault-test --scenario controllers --seed 708` on 2d03b119, at a load average of 150 to 185 on 32 cores. A runnable thread got 6% of a core.
+  `remove` failed for four minutes, 222 of 8,872 conflicts had no finding, 3,755 were still `pending`, and 76 reports were late.
+
+| Cause | Evidence | Fix | Cost | Test |
+|---|---|---|---|---|
+| A class that the full queue deferred was kept for 60 s. After a rebuild, thousands of first offers went ahead of its next offer, and its witness expired | Inferred: most lost conflicts were in the 40 s before a drain | The decision marks the class as untested, and the collector keeps that witness and its log until the next decision | A longer log during such a backlog | `WitnessQueueTest.deferredWitnessOfAnUntestedClassIsKeptUntilItsNextOffer` |
+| Each status described all findings, under the lock that heartbeats use, and took longer than its timeout | Thread dumps; two attempts of `remove` timed out | From 1,000 findings on, requests share a recent count (`FindingCounter`) | Those counts can be 30 s old on a saturated leader | `FindingCounterTest` |
+| Each attempt of `remove` read all blobs again, of which there were 13,465 at the end | Inferred: the third attempt ended with its leader's term | A repeated change of voters resumes its verification (`VerificationProgress`) | A file that decays between two attempts is left to the periodic scrub | `ReplicatedBlobStoreTest.repeatedChangeOfVotersResumesItsVerificationAndAnotherChangeRepeatsIt` |
+
+Late reports on such a machine remain: its one sandbox worker decided fewer conflicts than the test planted.
