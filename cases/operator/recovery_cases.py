@@ -154,7 +154,7 @@ def run_recurrence_after_delete(cluster, control):
     """Repeats a reported race just before its deletion and once just after it. Control: only after it."""
     cluster.start_standard()
     cluster.polling = False
-    for word in ("gg", "gh", "gi", "gj"):
+    for word in ("gg", "gh", "gj", "gk"):
         pattern, = cluster.plant_races(1, words=[word])
         require(wait_until(lambda: get_state(cluster, pattern) == "confirmed", 120), "the first race was not reported")
         finding_id = cluster.find_finding(pattern)["id"]

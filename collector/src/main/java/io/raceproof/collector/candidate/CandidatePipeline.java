@@ -98,8 +98,7 @@ public final class CandidatePipeline {
             .mapToLong(WitnessQueue::getUntestedStartMicros)
             .reduce(getEarliestMicros(queue -> queue.isRecentlyOffered(now)), Math::min);
     // A deferred witness needs only its own traces, not a horizon of related ones.
-    return Math.min(
-            getEarliestMicros(WitnessQueue::isPinned) - horizonMicros, deferredMicros)
+    return Math.min(getEarliestMicros(WitnessQueue::isPinned) - horizonMicros, deferredMicros)
         + horizonMicros;
   }
 

@@ -127,7 +127,9 @@ final class WitnessQueue {
    * backlog of first offers can delay its next offer past the retention.
    */
   long getUntestedStartMicros() {
-    return untestedWitness != null && !witnesses.isEmpty() ? untestedWitness.startMicros() : Long.MAX_VALUE;
+    return untestedWitness != null && !witnesses.isEmpty()
+        ? untestedWitness.startMicros()
+        : Long.MAX_VALUE;
   }
 
   long getEarliestStartMicros() {
@@ -250,7 +252,8 @@ final class WitnessQueue {
   void removeWitnessesBefore(long micros, long monotonicMicros) {
     if (!isRecentlyOffered(monotonicMicros)) {
       retries.keySet().removeIf(witness -> witness.startMicros() < micros);
-      witnesses.removeIf(witness -> witness.startMicros() < Math.min(micros, getUntestedStartMicros()));
+      witnesses.removeIf(
+          witness -> witness.startMicros() < Math.min(micros, getUntestedStartMicros()));
     }
   }
 

@@ -83,12 +83,20 @@ class WitnessQueueTest {
   @Test
   void deferredWitnessOfAnUntestedClassIsKeptUntilItsNextOffer() {
     addWitness(RARE_KEY, 0);
-    queue.applyDecision(queue.findOffer(judge, 0), new OfferDecision(false, 0).markUntested(), /* arrivedLate= */ false, 0);
+    queue.applyDecision(
+        queue.findOffer(judge, 0),
+        new OfferDecision(false, 0).markUntested(),
+        /* arrivedLate= */ false,
+        0);
 
     queue.removeWitnessesBefore(SECOND, 200 * SECOND);
     assertThat(queue.isEmpty()).isFalse();
 
-    queue.applyDecision(queue.findOffer(judge, 200 * SECOND), new OfferDecision(false, 0), /* arrivedLate= */ false, 200 * SECOND);
+    queue.applyDecision(
+        queue.findOffer(judge, 200 * SECOND),
+        new OfferDecision(false, 0),
+        /* arrivedLate= */ false,
+        200 * SECOND);
     queue.removeWitnessesBefore(SECOND, 200 * SECOND);
     assertThat(queue.isEmpty()).isTrue();
   }

@@ -1,6 +1,5 @@
 package io.raceproof.controller.blob;
 
-import java.util.Objects;
 import io.raceproof.controller.raft.PeerMethod;
 import io.raceproof.controller.raft.PeerTransport;
 import io.raceproof.controller.raft.Voter;
@@ -14,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletionService;
@@ -53,7 +53,10 @@ public final class ReplicatedBlobStore implements BlobStore, AutoCloseable {
   /** Null once this controller has had a verified copy of every blob that any voter has. */
   private volatile @Nullable String recoveryProblem = "it has not verified its blobs yet";
 
-  /** Asks a controller to verify its files of {@code ids}, and to fetch the others. Earlier releases send no {@code targets}. */
+  /**
+   * Asks a controller to verify its files of {@code ids}, and to fetch the others. Earlier releases
+   * send no {@code targets}.
+   */
   private record RepairRequest(List<Voter> sources, List<Voter> targets, List<BlobId> ids) {
     RepairRequest {
       targets = Objects.requireNonNullElse(targets, List.of());
@@ -151,11 +154,13 @@ public final class ReplicatedBlobStore implements BlobStore, AutoCloseable {
         voter -> requestRepair(voter, status.voters(), voters, ids));
   }
 
-  private byte[] requestRepair(Voter voter, List<Voter> sources, List<Voter> targets, Set<BlobId> ids)
-      throws IOException {
+  private byte[] requestRepair(
+      Voter voter, List<Voter> sources, List<Voter> targets, Set<BlobId> ids) throws IOException {
     for (List<BlobId> chunk : BlobRepair.splitIds(ids)) {
       callVoter(
-          voter, PeerMethod.REPAIR_BLOBS, Json.encodeValue(new RepairRequest(sources, targets, chunk)));
+          voter,
+          PeerMethod.REPAIR_BLOBS,
+          Json.encodeValue(new RepairRequest(sources, targets, chunk)));
       Set<BlobId> missingIds = new HashSet<>(chunk);
       missingIds.removeAll(repair.selectStored(voter, chunk));
       if (!missingIds.isEmpty() && !Collections.disjoint(missingIds, group.listReferences())) {

@@ -19,7 +19,8 @@ final class VerificationProgress {
   private int idleScanCount;
 
   /** {@code changeTargets}, the voters that must hold the blobs, identifies the change. */
-  void verifyRemaining(List<Voter> changeTargets, Collection<BlobId> ids, Consumer<BlobId> verifier) {
+  void verifyRemaining(
+      List<Voter> changeTargets, Collection<BlobId> ids, Consumer<BlobId> verifier) {
     Set<BlobId> completedIds = resumeChange(changeTargets);
     for (BlobId id : ids) {
       if (!completedIds.contains(id)) {

@@ -50,7 +50,11 @@ final class AdmissionService implements CandidateSink {
   private final OccurrenceDeduplicator deduplicator;
   private final Map<Signature, Long> unsavedOccurrences = new LinkedHashMap<>();
 
-  AdmissionService(StateAccess access, NodeService nodes, UntestedClasses untested, SuppressionFilter suppressions) {
+  AdmissionService(
+      StateAccess access,
+      NodeService nodes,
+      UntestedClasses untested,
+      SuppressionFilter suppressions) {
     this.suppressions = suppressions;
     this.access = access;
     this.deduplicator = new OccurrenceDeduplicator(access.getTime());
@@ -109,7 +113,8 @@ final class AdmissionService implements CandidateSink {
     Witness witness = candidate.witness();
     if (!candidate.missingEvidence().isEmpty()) {
       markIncomplete(candidate);
-    } else if (!access.callLocked(state -> suppressions.isRedundant(state, candidate, access.getTime()))) {
+    } else if (!access.callLocked(
+        state -> suppressions.isRedundant(state, candidate, access.getTime()))) {
       enqueueCandidate(candidate);
     }
     access.runLocked(state -> reservations.releaseWitness(witness));

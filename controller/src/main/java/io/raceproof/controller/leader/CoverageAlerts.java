@@ -1,7 +1,7 @@
 package io.raceproof.controller.leader;
 
-import io.raceproof.protocol.status.EmitterStatus;
 import io.raceproof.protocol.cluster.NodeReport;
+import io.raceproof.protocol.status.EmitterStatus;
 import io.raceproof.protocol.status.ServiceCoverage;
 import io.raceproof.protocol.status.ServiceCoverage.Cause;
 import java.util.ArrayList;
@@ -44,13 +44,14 @@ final class CoverageAlerts {
     return alerts;
   }
 
-  static List<String> listIdentityAlerts(StoreIdentityTracker identities, List<EmitterStatus> emitters) {
+  static List<String> listIdentityAlerts(
+      StoreIdentityTracker identities, List<EmitterStatus> emitters) {
     List<String> alerts = new ArrayList<>();
     List<String> mismatchedServices = identities.listMismatchedServices(emitters);
     if (!mismatchedServices.isEmpty()) {
       alerts.add(
-            "Some instances identify a store by its address (%s) and others by its server, so races between them are missed; deploy the current agent, and give all Redis users +info."
-                .formatted(joinNames(mismatchedServices)));
+          "Some instances identify a store by its address (%s) and others by its server, so races between them are missed; deploy the current agent, and give all Redis users +info."
+              .formatted(joinNames(mismatchedServices)));
     }
     List<String> splitServices = identities.listSplitServices(emitters);
     if (!splitServices.isEmpty()) {

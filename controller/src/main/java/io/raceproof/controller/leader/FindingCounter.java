@@ -48,7 +48,10 @@ final class FindingCounter {
       Map<FindingState, Integer> counts = source.countFindings();
       Instant endAt = clock.instant();
       Duration reuseTime = Duration.between(startAt, endAt).multipliedBy(REUSE_FACTOR);
-      last = new Result(counts, endAt.plus(reuseTime.compareTo(MAX_REUSE_TIME) < 0 ? reuseTime : MAX_REUSE_TIME));
+      last =
+          new Result(
+              counts,
+              endAt.plus(reuseTime.compareTo(MAX_REUSE_TIME) < 0 ? reuseTime : MAX_REUSE_TIME));
       return counts;
     } finally {
       runningCount.decrementAndGet();

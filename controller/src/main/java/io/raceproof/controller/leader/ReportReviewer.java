@@ -1,17 +1,17 @@
 package io.raceproof.controller.leader;
 
-import io.raceproof.protocol.finding.Severity;
-import io.raceproof.protocol.finding.FindingState;
 import io.raceproof.controller.state.ControllerState;
-import java.util.HashMap;
 import io.raceproof.controller.state.Priority;
 import io.raceproof.controller.state.Report;
 import io.raceproof.controller.state.StateCommand;
 import io.raceproof.protocol.cluster.WindowDefect;
+import io.raceproof.protocol.finding.FindingState;
+import io.raceproof.protocol.finding.Severity;
 import io.raceproof.protocol.witness.MissingEvidence;
 import io.raceproof.protocol.witness.Witness;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -49,7 +49,9 @@ final class ReportReviewer {
                       report ->
                           hasNewBuild(report, builds)
                               || settings.filter(report::hasOutdatedSettings).isPresent()
- || settings.filter(current -> needsKeptCandidate(state, report, current)).isPresent())
+                              || settings
+                                  .filter(current -> needsKeptCandidate(state, report, current))
+                                  .isPresent())
                   .filter(report -> !report.isProofLost())
                   .map(Report::getId)
                   .filter(id -> state.getJobs().listGroupJobs(id).isEmpty())
@@ -75,7 +77,11 @@ final class ReportReviewer {
         && report.getState() == FindingState.CONFIRMED
         && report.getSeverity() == Severity.LOW
         && !Objects.equals(rerunSettings.get(report.getId()), settings)
-        && state.getSignatures().getHistory(report.getProof().witness().signature()).listKeptCandidates().isEmpty();
+        && state
+            .getSignatures()
+            .getHistory(report.getProof().witness().signature())
+            .listKeptCandidates()
+            .isEmpty();
   }
 
   void markLateEvidence() throws IOException {

@@ -66,15 +66,16 @@ final class StatusService implements StatusSource {
   StatusService(StateAccess access, Sources sources) {
     this.access = access;
     this.sources = sources;
-    findingCounter = new FindingCounter(access::getTime, () -> FindingService.countStates(sources.findings().listAll()));
+    findingCounter =
+        new FindingCounter(
+            access::getTime, () -> FindingService.countStates(sources.findings().listAll()));
     reportsDueAt = access.getTime().plus(FIRST_REPORT_TIMEOUT);
   }
 
   @Override
   public ClusterStatus getStatus() throws IOException {
     sources.counts().refreshCounts();
-    Map<FindingState, Integer> findingCounts =
-        findingCounter.countFindings();
+    Map<FindingState, Integer> findingCounts = findingCounter.countFindings();
     return access.readLinearizable(
         state -> {
           List<CollectorStatus> collectors = sources.coverage().listStatuses(state);
@@ -111,8 +112,7 @@ final class StatusService implements StatusSource {
                   .assessServices(emitters);
           List<String> alerts = new ArrayList<>(CoverageAlerts.listAlerts(reports, services));
           alerts.addAll(
-              CoverageAlerts.listIdentityAlerts(
-                  sources.coverage().getStoreIdentities(), emitters));
+              CoverageAlerts.listIdentityAlerts(sources.coverage().getStoreIdentities(), emitters));
           alerts.addAll(LostBlobReviewer.listAlerts(state));
           alerts.addAll(
               Alerts.listAlerts(

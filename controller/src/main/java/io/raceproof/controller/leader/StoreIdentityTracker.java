@@ -1,6 +1,5 @@
 package io.raceproof.controller.leader;
 
-import java.util.regex.Matcher;
 import io.raceproof.protocol.cluster.StoreUsage;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.status.EmitterStatus;
@@ -12,12 +11,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
  * Finds key patterns whose store some emitters identify by its address, and others by what its
- * server reports, or by two ids of one process. Their accesses never conflict. The caller holds the state's lock.
+ * server reports, or by two ids of one process. Their accesses never conflict. The caller holds the
+ * state's lock.
  */
 final class StoreIdentityTracker {
   private static final Pattern ADDRESS = Pattern.compile("://[^/]*:\\d+(?:/|$)");
@@ -33,7 +34,8 @@ final class StoreIdentityTracker {
   private record KeyScope(int storeKindHash, long patternId) {}
 
   /** {@code processId} is 0 unless the store matches {@link #PROCESS_ID}. */
-  private record Sample(long emitterId, KeyScope scope, boolean identifiedByAddress, long processId) {}
+  private record Sample(
+      long emitterId, KeyScope scope, boolean identifiedByAddress, long processId) {}
 
   /** Oldest first. */
   private final Map<Sample, Instant> sampleTimes = new LinkedHashMap<>();
@@ -47,7 +49,10 @@ final class StoreIdentityTracker {
       for (long patternId : usage.patternIds()) {
         Sample sample =
             new Sample(
-                usage.emitterId(), new KeyScope(storeKindHash, patternId), identifiedByAddress, processId);
+                usage.emitterId(),
+                new KeyScope(storeKindHash, patternId),
+                identifiedByAddress,
+                processId);
         sampleTimes.remove(sample);
         sampleTimes.put(sample, now);
       }

@@ -2,10 +2,10 @@ package io.raceproof.controller.leader;
 
 import io.raceproof.controller.state.ControllerState;
 import io.raceproof.controller.state.SignatureHistory;
+import io.raceproof.protocol.cluster.PackedCandidate;
 import io.raceproof.protocol.config.Configuration;
 import io.raceproof.protocol.finding.FindingState;
 import io.raceproof.protocol.witness.Anomaly;
-import io.raceproof.protocol.cluster.PackedCandidate;
 import io.raceproof.protocol.witness.Witness;
 import java.time.Duration;
 import java.time.Instant;
@@ -18,7 +18,8 @@ import java.util.function.Supplier;
 
 /**
  * Keeps the anomalies on suppressed keys from using up a suppressed report's samples. An offer has
- * only its key's hash, so its candidate is assembled to learn the key. Callers hold the state's lock.
+ * only its key's hash, so its candidate is assembled to learn the key. Callers hold the state's
+ * lock.
  */
 final class SuppressionFilter {
   private static final Duration LOOKUP_PERIOD = Duration.ofSeconds(10);
@@ -39,7 +40,8 @@ final class SuppressionFilter {
       return false;
     }
     lookupTimes.values().removeIf(now.minus(LOOKUP_PERIOD)::isAfter);
-    return lookupTimes.size() < MAX_LOOKUPS_PER_PERIOD && !lookupTimes.containsKey(toLookup(witness));
+    return lookupTimes.size() < MAX_LOOKUPS_PER_PERIOD
+        && !lookupTimes.containsKey(toLookup(witness));
   }
 
   void recordLookup(Witness witness, Instant now) {
@@ -52,12 +54,16 @@ final class SuppressionFilter {
     SignatureHistory history = state.getSignatures().getHistory(witness.signature());
     return hasSuppressedReport(state, witness, now)
         && areSuppressed(candidate.conflict().resources().stream().limit(1).toList(), now)
-        && history.getClassHistory(witness).getDueMillis(/* idle= */ true, /* reported= */ true) > now.toEpochMilli();
+        && history.getClassHistory(witness).getDueMillis(/* idle= */ true, /* reported= */ true)
+            > now.toEpochMilli();
   }
 
   private boolean hasSuppressedReport(ControllerState state, Witness witness, Instant now) {
     return !configuration.get().suppressions().isEmpty()
-        && state.getSignatures().getHistory(witness.signature()).findReport(state.getReports())
+        && state
+            .getSignatures()
+            .getHistory(witness.signature())
+            .findReport(state.getReports())
             .filter(report -> report.getState() == FindingState.CONFIRMED)
             .filter(report -> areSuppressed(ReportGroup.of(state, report).listContestedKeys(), now))
             .isPresent();
@@ -66,7 +72,8 @@ final class SuppressionFilter {
   private boolean areSuppressed(Collection<String> keys, Instant now) {
     Configuration current = configuration.get();
     LocalDate today = LocalDate.ofInstant(now, ZoneOffset.UTC);
-    return !keys.isEmpty() && keys.stream().allMatch(key -> current.findSuppression(key, today).isPresent());
+    return !keys.isEmpty()
+        && keys.stream().allMatch(key -> current.findSuppression(key, today).isPresent());
   }
 
   private static Lookup toLookup(Witness witness) {

@@ -66,7 +66,8 @@ class BacklogTest {
     fillQueue();
     Witness rare = Samples.moveWitness(createWitness(CLASS_COUNT + 1, 1, Anomaly.NONE), leader.now);
     for (int second = 0; second < 30; second++) {
-      assertThat(leader.offerWitness(rare)).matches(decision -> !decision.accepted() && decision.untested());
+      assertThat(leader.offerWitness(rare))
+          .matches(decision -> !decision.accepted() && decision.untested());
       leader.advanceSeconds(1);
     }
 

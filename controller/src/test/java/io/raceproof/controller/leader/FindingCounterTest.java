@@ -15,8 +15,8 @@ class FindingCounterTest {
 
   @ParameterizedTest
   @CsvSource({"999, 0, 1000", "1000, 27, 1000", "1000, 28, 1001"})
-  void onlyARecentCountOfManyFindingsIsReused(int initialCount, int elapsedSeconds, int expectedCount)
-      throws IOException {
+  void onlyARecentCountOfManyFindingsIsReused(
+      int initialCount, int elapsedSeconds, int expectedCount) throws IOException {
     findingCount = initialCount;
     FindingCounter counter =
         new FindingCounter(

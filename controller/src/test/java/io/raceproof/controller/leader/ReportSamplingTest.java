@@ -1,7 +1,5 @@
 package io.raceproof.controller.leader;
 
-import io.raceproof.protocol.witness.Candidate;
-import io.raceproof.protocol.json.Json;
 import static io.raceproof.controller.leader.Samples.createAnomaly;
 import static io.raceproof.controller.leader.Samples.createConfirmed;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -24,7 +22,9 @@ import io.raceproof.protocol.finding.Harm;
 import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.Severity;
 import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.json.Json;
 import io.raceproof.protocol.witness.Anomaly;
+import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.Witness;
 import java.io.IOException;
 import java.util.List;
@@ -107,7 +107,10 @@ class ReportSamplingTest {
   @Test
   void suppressedReportScreensEachNewKeyAndReplaysOnlyAnUnsuppressedOne() throws IOException {
     leader.configuration =
-        new Configuration(Map.of(), Declarations.NONE, List.of(new Suppression(new Glob("card:9*"), "load test", null)));
+        new Configuration(
+            Map.of(),
+            Declarations.NONE,
+            List.of(new Suppression(new Glob("card:9*"), "load test", null)));
     proveSuppressedKeys(0, 10);
 
     assertThat(submitIfAccepted("card:9500")).isTrue();
@@ -267,11 +270,23 @@ class ReportSamplingTest {
 
   private boolean submitIfAccepted(String key) throws IOException {
     Witness base = createAnomaly(1);
-    Witness witness = new Witness(base.signature(), base.classId(), base.anomaly(), key.hashCode(), base.first(), base.second(), List.of(), base.startMicros(), base.endMicros());
+    Witness witness =
+        new Witness(
+            base.signature(),
+            base.classId(),
+            base.anomaly(),
+            key.hashCode(),
+            base.first(),
+            base.second(),
+            List.of(),
+            base.startMicros(),
+            base.endMicros());
     if (!leader.offerWitness(witness).accepted()) {
       return false;
     }
-    String json = Json.MAPPER.writeValueAsString(Samples.createCandidate(witness, Samples.SERVICE, "build-1"));
+    String json =
+        Json.MAPPER.writeValueAsString(
+            Samples.createCandidate(witness, Samples.SERVICE, "build-1"));
     leader.submitCandidate(Json.MAPPER.readValue(json.replace("key:1", key), Candidate.class));
     return true;
   }

@@ -11,7 +11,8 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class StoreIdentityTrackerTest {
-  private static final List<EmitterStatus> EMITTERS = List.of(createEmitter(1, "cart"), createEmitter(2, "wallet"));
+  private static final List<EmitterStatus> EMITTERS =
+      List.of(createEmitter(1, "cart"), createEmitter(2, "wallet"));
 
   private final StoreIdentityTracker tracker = new StoreIdentityTracker();
 
@@ -44,6 +45,17 @@ class StoreIdentityTrackerTest {
   }
 
   private static EmitterStatus createEmitter(long emitterId, String service) {
-    return new EmitterStatus(EmitterStatus.formatId(emitterId), service, service, "build", EmitterStatus.State.LIVE, Instant.EPOCH, Instant.EPOCH, null, false, false, EventCounts.ZERO);
+    return new EmitterStatus(
+        EmitterStatus.formatId(emitterId),
+        service,
+        service,
+        "build",
+        EmitterStatus.State.LIVE,
+        Instant.EPOCH,
+        Instant.EPOCH,
+        null,
+        false,
+        false,
+        EventCounts.ZERO);
   }
 }

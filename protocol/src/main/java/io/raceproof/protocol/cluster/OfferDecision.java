@@ -19,7 +19,8 @@ public record OfferDecision(
     long retryAfterMillis,
     boolean retained,
     long classAgeMillis,
-    boolean obsolete, boolean untested) {
+    boolean obsolete,
+    boolean untested) {
   public OfferDecision(boolean accepted, long retryAfterMillis, boolean retained) {
     this(accepted, retryAfterMillis, retained, 0, false, false);
   }
@@ -29,7 +30,8 @@ public record OfferDecision(
   }
 
   public OfferDecision withClassAge(Duration age) {
-    return new OfferDecision(accepted, retryAfterMillis, retained, age.toMillis(), obsolete, untested);
+    return new OfferDecision(
+        accepted, retryAfterMillis, retained, age.toMillis(), obsolete, untested);
   }
 
   public OfferDecision markObsolete() {

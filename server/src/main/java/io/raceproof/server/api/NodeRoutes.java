@@ -1,11 +1,11 @@
 package io.raceproof.server.api;
 
-import io.raceproof.protocol.cluster.FindingStore;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.raceproof.controller.Controller;
 import io.raceproof.controller.raft.PeerMethod;
 import io.raceproof.protocol.cluster.ExampleHolder;
+import io.raceproof.protocol.cluster.FindingStore;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.StartupCalls;
 import io.raceproof.protocol.finding.SandboxException;
@@ -139,8 +139,10 @@ final class NodeRoutes {
   private void handleControlRequest(Context context) throws IOException {
     ControlMethod method = ControlMethod.parseName(context.pathParam("method"));
     Object service = backend.requireController().getService(method.method().getDeclaringClass());
-    // The caller may lack the catalog. If this node does, the caller must still redact with its own.
-    if (service instanceof FindingStore store && !backend.configuration().getConfiguration().services().isEmpty()) {
+    // The caller may lack the catalog. If this node does, the caller must still redact with its
+    // own.
+    if (service instanceof FindingStore store
+        && !backend.configuration().getConfiguration().services().isEmpty()) {
       service = new RedactingFindingStore(store, backend.configuration()::getConfiguration);
     }
     context

@@ -1,7 +1,5 @@
 package io.raceproof.server.api;
 
-import io.raceproof.protocol.finding.Severity;
-import io.raceproof.protocol.finding.Explanation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -13,7 +11,9 @@ import io.raceproof.protocol.event.StartupCalls;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.finding.Bundle;
 import io.raceproof.protocol.finding.BundleFile;
+import io.raceproof.protocol.finding.Explanation;
 import io.raceproof.protocol.finding.Proof;
+import io.raceproof.protocol.finding.Severity;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.io.PrivateFiles;
 import io.raceproof.protocol.json.Json;
@@ -50,6 +50,7 @@ class ApiServerTest {
   @BeforeEach
   void startNode() throws IOException {
     node = new TestNode(directory, null);
+    node.seeder.awaitFormatUpgrade();
     node.seeder.addReport("stock:7");
     node.seeder.addVerdict("cart:1", new Verdict.Refuted("harmless"));
   }
@@ -163,14 +164,22 @@ class ApiServerTest {
   @Test
   void leaderRedactsForANodeWithoutTheCatalog() throws Exception {
     String secret = "Wp3Yc8Fg5Jt2Nd7Qx4Vb";
-    Files.writeString(node.configurationFile, "services: {checkout: {command: [java], env: {CALLBACK_SECRET: " + secret + "}}}");
+    Files.writeString(
+        node.configurationFile,
+        "services: {checkout: {command: [java], env: {CALLBACK_SECRET: " + secret + "}}}");
     sendRequest(createPost("/api/v1/configuration/reload", ""));
     Explanation explanation = new Explanation("sent ?k=" + secret, List.of(), "lock it");
-    node.seeder.addVerdict("wallet:1", new Verdict.Confirmed(SampleReports.createProof("wallet:1", Severity.HIGH, explanation)));
+    node.seeder.addVerdict(
+        "wallet:1",
+        new Verdict.Confirmed(SampleReports.createProof("wallet:1", Severity.HIGH, explanation)));
     String id = getJson("/api/v1/findings?text=wallet").get(0).get("id").asText();
 
-    for (Object reply : List.of(node.seeder.store.getBundle(id), node.seeder.store.getFinding(id))) {
-      assertThat(Json.encodeValue(reply)).asString(UTF_8).contains("sent ?k=").doesNotContain(secret);
+    for (Object reply :
+        List.of(node.seeder.store.getBundle(id), node.seeder.store.getFinding(id))) {
+      assertThat(Json.encodeValue(reply))
+          .asString(UTF_8)
+          .contains("sent ?k=")
+          .doesNotContain(secret);
     }
   }
 

@@ -47,6 +47,7 @@ class WebhookSenderTest {
                   exchange.getResponseHeaders().add("Retry-After", "600");
                   exchange.sendResponseHeaders(429, -1);
                 })) {
+      node.seeder.awaitFormatUpgrade();
       node.seeder.addReport("stock:1");
       var webhook = new ServerConfiguration.Webhook(URI.create(receiver.url), "", "", Severity.LOW);
 

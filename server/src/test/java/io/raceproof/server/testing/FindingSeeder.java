@@ -1,5 +1,7 @@
 package io.raceproof.server.testing;
 
+import static org.awaitility.Awaitility.await;
+
 import io.raceproof.protocol.cluster.CandidateSink;
 import io.raceproof.protocol.cluster.FindingStore;
 import io.raceproof.protocol.cluster.PackedCandidate;
@@ -33,6 +35,17 @@ public final class FindingSeeder {
     webhookState = control.createProxy(WebhookState.class, TestNode.TIMEOUT);
     sink = control.createProxy(CandidateSink.class, TestNode.TIMEOUT);
     queue = control.createProxy(ReplayQueue.class, TestNode.TIMEOUT);
+  }
+
+  /** A new cluster starts in state format 2, which stores no delay. */
+  public void awaitFormatUpgrade() {
+    await()
+        .atMost(TestNode.TIMEOUT)
+        .until(
+            () -> {
+              webhookState.savePostDelay(0, TestNode.TIMEOUT);
+              return !webhookState.getPostDelay(0).isZero();
+            });
   }
 
   public void addReport(String key) throws IOException {
