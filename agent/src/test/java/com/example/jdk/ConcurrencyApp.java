@@ -43,6 +43,7 @@ import java.util.concurrent.LinkedTransferQueue;
 import java.util.concurrent.RecursiveAction;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.SubmissionPublisher;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -116,6 +117,7 @@ public final class ConcurrencyApp {
     app.addJoinedIdioms();
     app.addUnjoinedIdioms();
     app.addQueueIdioms();
+    app.addPublisherIdioms();
     app.addJobs();
     app.addWaitingLoops();
     app.addReschedulingJobs();
@@ -125,6 +127,30 @@ public final class ConcurrencyApp {
     app.server.setExecutor(Executors.newCachedThreadPool());
     app.server.start();
     System.out.println("port " + app.server.getAddress().getPort());
+  }
+
+  private void addPublisherIdioms() {
+    addIdiom(
+        "publisher-consume",
+        () -> {
+          SubmissionPublisher<String> publisher = new SubmissionPublisher<>(pool, 1);
+          CompletableFuture<Void> consumed = publisher.consume(this::mark);
+          List.of("first", "second", "third", "inner").forEach(publisher::submit);
+          publisher.close();
+          consumed.get();
+        });
+    addIdiom(
+        "publisher-error",
+        () -> {
+          SubmissionPublisher<String> publisher = new SubmissionPublisher<>(Runnable::run, 1);
+          CompletableFuture<Void> consumed = publisher.consume(this::mark);
+          publisher.submit("inner");
+          publisher.closeExceptionally(new IllegalStateException());
+          consumed.exceptionally(failure -> null).get();
+        });
+    SubmissionPublisher<String> shared = new SubmissionPublisher<>();
+    shared.consume(this::mark);
+    addIdiom("publisher-shared", () -> shared.submit("inner"));
   }
 
   private void addJoinedIdioms() {

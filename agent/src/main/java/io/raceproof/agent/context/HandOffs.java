@@ -31,6 +31,11 @@ public final class HandOffs {
     return task;
   }
 
+  /** Discards every task. The table must not be used afterwards. */
+  public void cancelAll() {
+    tasks.evictAll();
+  }
+
   /** Undoes the latest {@link #add}, because no worker will take {@code element}. */
   public void cancel(Object element) {
     Task task = tasks.removeNewestValue(element);

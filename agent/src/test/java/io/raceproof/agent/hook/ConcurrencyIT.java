@@ -58,6 +58,8 @@ class ConcurrencyIT {
         "thread",
         "latch",
         "complete",
+        "publisher-consume",
+        "publisher-error",
         "virtual-thread",
         "virtual-executor"
       })
@@ -92,6 +94,7 @@ class ConcurrencyIT {
         "drain",
         "take-then-drain",
         "get-timeout",
+        "publisher-shared",
         "after-response"
       })
   void unjoinedWorkStaysConcurrent(String idiom) throws Exception {
@@ -101,6 +104,13 @@ class ConcurrencyIT {
     assertThat(precedes(findMark(idiom, "before"), inner)).isTrue();
     assertThat(precedes(inner, after)).isFalse();
     assertThat(precedes(after, inner)).isFalse();
+  }
+
+  @Test
+  void subscriberHandlesOneRequestsItemsInOrder() throws Exception {
+    Event first = findMark("publisher-consume", "first");
+
+    assertThat(precedes(first, findMark("publisher-consume", "inner"))).isTrue();
   }
 
   @Test
