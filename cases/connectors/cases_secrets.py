@@ -1,7 +1,8 @@
 """A request shows a secret under a name, and also sends it without one. `secret` is searched for in the collectors' files."""
 from cases_brokers import BALANCE, KAFKA_MEMBERS, RABBIT_MEMBERS
-from cases_redis import JEDIS_MEMBERS, build_jedis_start
-from model import Case
+from cases_redis import JEDIS_MEMBERS, REDISSON_MEMBERS, build_jedis_start, build_redisson_start
+from cases_sql import add_sql_case
+from model import CASES, Case
 
 SERIALIZER = "new org.apache.kafka.common.serialization.StringSerializer()"
 CLIENTS = {
@@ -28,3 +29,27 @@ for client, (members, start, send) in CLIENTS.items():
             return {}
         Case(f"secret_{client}_{flow}", False, tuple(dict.fromkeys(("redis", client))), f'String secret = "{secret}";' + handler % send, members=members,
              start=build_jedis_start() + start, traffic=send_login, control=f"secret_redis_{flow}", **BALANCE).secret = secret
+
+
+def send_request_once(environment, case):
+    environment.send_request(case, "alpha", 1001, 0, path="login")
+    return {}
+
+
+def add_entry_case(name, store, members, start, statement):
+    """Only an entry of a map or header names the secret."""
+    secret = f"Zq7{name.replace('_', '')}K4mT8pV2"
+    Case("secret_entry_" + name, False, tuple(dict.fromkeys(("redis", store))), f'String secret = "{secret}"; {statement} return "ok";', members=members, start=start, traffic=send_request_once, **BALANCE).secret = secret
+
+
+add_entry_case("kafka", "kafka", CLIENTS["kafka"][0], build_jedis_start() + CLIENTS["kafka"][1],
+               'var record = new org.apache.kafka.clients.producer.ProducerRecord<>("@", "7", "see /x/" + secret); record.headers().add("password", secret.getBytes()); producer.send(record).get();')
+for name, headers in [("rabbit_nested", '"password", Map.of("value", secret)'), ("rabbit_labeled", '"setting", Map.of("name", "password", "value", secret)')]:
+    add_entry_case(name, "rabbit", RABBIT_MEMBERS, build_jedis_start() + CLIENTS["rabbit"][1],
+                   f'publisher.basicPublish("", "7", new com.rabbitmq.client.AMQP.BasicProperties.Builder().headers(Map.of({headers})).build(), ("see /x/" + secret).getBytes());')
+add_entry_case("map_cache", "redis", REDISSON_MEMBERS, build_redisson_start() + 'redisson.getMapCache("@:7").fastPut("password", "Zq7mapcacheK4mT8pV2");', 'redisson.getMapCache("@:7").getAll(Set.of("password"));')
+for name, column in [("maria_secret_map", "attributes"), ("maria_secret_renamed", "setting")]:
+    secret = f"Zq7{column}K4mT8pV2"
+    add_sql_case(name, False, f'return executeUpdate(c, "insert into @ (id, attributes_KEY, {column}) values (?, ?, ?)", 7, "password", "{secret}");',
+                 schema=f"create table @ (id bigint primary key, balance bigint, attributes_KEY text, {column} text)", seed="insert into @ (id, balance) values (#, 500)", traffic=send_request_once)
+    CASES[name].secret = secret

@@ -13,14 +13,11 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Redacts parameters, literals and cells by their column's name and by their content. */
 final class SqlRedaction {
@@ -38,9 +35,6 @@ final class SqlRedaction {
       Pattern.compile("(?i)\\( ?(?:values|select)\\b|\\b(?:from|using|join) \\w+ ?\\(");
   private static final int MAX_OPERATOR_LENGTH = 8;
   private static final Pattern COMPARED_SLOT = Pattern.compile("(?i)(?:[=<>]|like|\\bin) ?\\(?$");
-
-  /** JPA stores the keys of a map {@code x} in the column {@code x_KEY}. */
-  private static final String KEY_SUFFIX = "_key";
 
   /** A text whose name the catalog does not give may be a secret. */
   static final String SECRET_NAME = "secret";
@@ -61,7 +55,7 @@ final class SqlRedaction {
     if (!rows.isEmpty()) {
       List<Set<String>> names = listOutputNames(execution);
       Set<String> labels = listFilterLabels(execution.statement(), slotNames, names);
-      List<Integer> valueIndexes = listValueIndexes(names, slotNames);
+      List<Integer> valueIndexes = LabeledColumns.listValueIndexes(names, slotNames);
       rows.replaceAll(row -> redactRow(row, names, valueIndexes, labels));
     }
     return new Execution(
@@ -77,7 +71,7 @@ final class SqlRedaction {
     for (int end : listRowEnds(execution.model(), values.size())) {
       List<Set<String>> rowNames = names.subList(redacted.size(), end);
       List<SqlValue> row = values.subList(redacted.size(), end);
-      redacted.addAll(redactRow(row, rowNames, listValueIndexes(rowNames, List.of()), Set.of()));
+      redacted.addAll(redactRow(row, rowNames, LabeledColumns.listValueIndexes(rowNames, List.of()), Set.of()));
     }
     return new SqlStatement(execution.statement().template(), redacted);
   }
@@ -148,9 +142,14 @@ final class SqlRedaction {
       }
     }
     if (Arrays.asList(positionalNames).contains("") || INDIRECT_NAME.matcher(template).find()) {
-      SlotSources.addNames(new ColumnLineage(statement, this::isRelevantName), names);
+      SlotSources.addNames(createLineage(statement), names);
     }
     return names;
+  }
+
+  private ColumnLineage createLineage(SqlStatement statement) {
+    Set<String> mapNames = LabeledColumns.listMapNames(WORD_SEPARATOR.splitAsStream(statement.template()));
+    return new ColumnLineage(statement, name -> isRelevantName(name) || mapNames.contains(name));
   }
 
   private boolean isRelevantName(String name) {
@@ -206,7 +205,7 @@ final class SqlRedaction {
         lineage =
             lineage != null
                 ? lineage
-                : new ColumnLineage(execution.statement(), this::isRelevantName);
+                : createLineage(execution.statement());
         columnNames.addAll(lineage.findOutputSources(labels, index));
       }
       names.add(columnNames);
@@ -225,31 +224,6 @@ final class SqlRedaction {
         : value.text().startsWith("(")
             || value.text().startsWith("{(")
             || value.text().startsWith("{\"(");
-  }
-
-  /**
-   * A column {@code x} is also a value if {@code x_key} is in {@code names} or {@code filterNames}.
-   */
-  private static List<Integer> listValueIndexes(
-      List<Set<String>> names, List<Set<String>> filterNames) {
-    Set<String> keyedColumns =
-        Stream.concat(names.stream(), filterNames.stream())
-            .flatMap(Set::stream)
-            .map(name -> name.toLowerCase(Locale.ROOT))
-            .filter(name -> name.endsWith(KEY_SUFFIX))
-            .map(name -> name.substring(0, name.length() - KEY_SUFFIX.length()))
-            .collect(Collectors.toSet());
-    List<Integer> indexes = new ArrayList<>();
-    for (int index = 0; index < names.size(); index++) {
-      if (names.get(index).stream()
-          .anyMatch(
-              name ->
-                  SiblingNames.isValueField(name)
-                      || keyedColumns.contains(name.toLowerCase(Locale.ROOT)))) {
-        indexes.add(index);
-      }
-    }
-    return indexes;
   }
 
   /** Returns the labels in {@code select value ... where name = ?}, whose rows have none. */

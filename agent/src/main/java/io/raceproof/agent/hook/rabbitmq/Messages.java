@@ -1,5 +1,6 @@
 package io.raceproof.agent.hook.rabbitmq;
 
+import io.raceproof.agent.redact.SiblingNames;
 import com.rabbitmq.client.AMQP;
 import com.rabbitmq.client.LongString;
 import com.rabbitmq.client.impl.AMQImpl;
@@ -82,17 +83,32 @@ final class Messages {
     return value == null ? null : redactor.redactText(value);
   }
 
-  /** A field whose name says nothing of its own has that of its table, {@code tableName}. */
+  /** A field whose name says nothing of its own has that of a label beside it, or else of its table, {@code tableName}. */
   private static Map<String, Object> redactTable(
       String tableName, Map<?, ?> table, Redactor redactor) {
     Map<String, Object> redacted = new LinkedHashMap<>();
+    String label = findLabel(table, redactor);
     table.forEach(
         (key, value) -> {
           String name = key.toString();
           boolean inherits = redactor.isGenericField(name) && !tableName.isEmpty();
-          redacted.put(name, redactField(inherits ? tableName : name, value, redactor));
+          String ownName = inherits ? tableName : name;
+          boolean takesLabel = SiblingNames.isValueField(name) && !redactor.isSecretField(ownName);
+          redacted.put(name, redactField(label != null && takesLabel ? label : ownName, value, redactor));
         });
     return redacted;
+  }
+
+  /** Returns the sensitive name in a {@code table} such as {@code {name: password, value: X}}. */
+  private static @Nullable String findLabel(Map<?, ?> table, Redactor redactor) {
+    for (Map.Entry<?, ?> field : table.entrySet()) {
+      Object value = field.getValue();
+      if ((value instanceof String || value instanceof LongString)
+          && redactor.isSensitiveLabel(field.getKey().toString(), value.toString())) {
+        return value.toString();
+      }
+    }
+    return null;
   }
 
   private static Object redactField(String name, Object value, Redactor redactor) {

@@ -295,6 +295,9 @@ final class RedisRedaction {
           array,
           (index, element) -> {
             Bytes name = findReplyField(names, index, array.elements().size(), getText(element));
+            if (name == null && names.readsFieldList()) {
+              name = findListedField(command, array.elements().size() - index, getText(element));
+            }
             return redactNamedValue(
                 name == null ? findPairName(array, label, index) : name, element);
           });
@@ -311,6 +314,16 @@ final class RedisRedaction {
     }
     return redactNamedValue(
         name == null ? findScriptValueName(listScriptKeys(command), getText(reply)) : name, reply);
+  }
+
+  /** A script that reads a list of fields takes them last, and replies with a value for each. */
+  private @Nullable Bytes findListedField(RedisCommand command, int distanceFromEnd, Bytes value) {
+    int index = command.arguments().size() - distanceFromEnd;
+    if (index < 2 + listScriptKeys(command).size()) {
+      return null;
+    }
+    Bytes field = command.getArgument(index);
+    return isSensitiveName(field) && !field.equals(value) ? field : null;
   }
 
   private @Nullable Bytes findReplyField(

@@ -17,14 +17,15 @@ import java.util.regex.Pattern;
  * @param replyFields the fields of each HGET or HMGET whose result the script returns
  * @param fieldIndexes the elements of {@code ARGV}, from 0, that it uses as a hash's field
  * @param constants the literals that such a script may return instead
+ * @param readsFieldList whether it reads a hash, and passes {@code ARGV} to a loop or to {@code unpack}
  */
 record ScriptNames(
     List<ArgumentName> arguments,
     List<List<String>> replyFields,
     NavigableSet<Integer> fieldIndexes,
-    List<String> constants) {
+    List<String> constants, boolean readsFieldList) {
   static final ScriptNames NONE =
-      new ScriptNames(List.of(), List.of(), Collections.emptyNavigableSet(), List.of());
+      new ScriptNames(List.of(), List.of(), Collections.emptyNavigableSet(), List.of(), false);
 
   private static final String LITERAL = "['\"](?<field>[\\w.:-]++)['\"]";
   private static final String OPERAND =
@@ -40,6 +41,8 @@ record ScriptNames(
           "\\b(?<variable>\\w++)\\s*+=?\\s*+redis\\.p?call\\(\\s*+['\"](?i:hm?get)['\"]\\s*+,[^,()]++,(?<fields>[^()]*+)\\)");
   private static final Pattern FIELD_OPERAND =
       Pattern.compile("['\"](?i:hm?[gs]et(?:nx)?|hexists|hdel)['\"]\\s*+,[^,()]++,\\s*+" + OPERAND);
+  private static final Pattern HASH_READ = Pattern.compile("['\"](?i:hm?get)['\"]");
+  private static final Pattern ARGUMENT_LIST = Pattern.compile("\\bARGV\\b(?!\\[\\d++])");
   private static final Pattern RETURN = Pattern.compile("\\breturn\\s++(\\w++)(?![\\[.])");
 
   /** {@code argumentIndex} counts from 0. {@code variable} is false for the name of a field. */
@@ -79,7 +82,7 @@ record ScriptNames(
         fieldIndexes,
         replyFields.isEmpty() && fieldIndexes.isEmpty()
             ? List.of()
-            : CONSTANT.matcher(body).results().map(constant -> constant.group(1)).toList());
+            : CONSTANT.matcher(body).results().map(constant -> constant.group(1)).toList(), HASH_READ.matcher(body).find() && ARGUMENT_LIST.matcher(body).find());
   }
 
   /**

@@ -55,6 +55,9 @@ class SqlRedactionTest {
         "update settings set setting_value = 'Xq7Lm2Vt' where setting_key = 'smtp.password' and owner = 'ann'",
         "insert into attributes (account_id, attributes_KEY, attributes) values (1, 'password', 'Xq7Lm2Vt')",
         "select a.id from accounts a join attributes t on a.id = t.account_id and t.attributes_KEY = 'password' where t.attributes = 'Xq7Lm2Vt'",
+        "insert into attributes (account_id, attributes_KEY, setting) values ('ann', 'password', 'Xq7Lm2Vt')",
+        "update attributes set setting = 'Xq7Lm2Vt' where account_id = 'ann' and attributes_KEY = 'password'",
+        "select id from t where attributes_key = 'last_name' and lower(attributes) like lower('Xq7Lm2Vt')",
         "select id from users where locate('Xq7Lm2Vt', last_name) > 0 and instr(plan, 'gold') > 0",
         "select id from users where starts_with(lower(last_name), 'Xq7Lm2Vt')",
         "create user 'ann'@'localhost' identified by 'Xq7Lm2Vt'"
@@ -84,6 +87,8 @@ class SqlRedactionTest {
       select owner, name, value from settings; owner name value; ann smtp_password Xq7Lm2Vt
       select t.id, t.attributes_KEY, t.attributes from t; id attributes_key attributes; ann password Xq7Lm2Vt
       select attributes from t where attributes_key = 'password'; attributes; Xq7Lm2Vt
+      select t.id, t.attributes_KEY, t.setting, t.plan from t; id attributes_key setting plan; ann password Xq7Lm2Vt gold
+      select setting from t where attributes_key = 'password'; setting; Xq7Lm2Vt
       select * from settings; value name; Xq7Lm2Vt smtp_password
       select s.value as v1 from settings s where s.name = 'smtp_password'; v1; Xq7Lm2Vt
       select name, value from settings where name in ('theme', 'smtp_password'); name value; theme dark

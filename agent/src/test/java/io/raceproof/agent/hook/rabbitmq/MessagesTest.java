@@ -1,5 +1,6 @@
 package io.raceproof.agent.hook.rabbitmq;
 
+import org.junit.jupiter.params.provider.Arguments;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rabbitmq.client.AMQP;
@@ -16,16 +17,16 @@ import org.junit.jupiter.params.provider.MethodSource;
 class MessagesTest {
   private static final String SECRET = "Xq7Lm2Vt";
 
-  static Stream<Object> listHeaderValues() {
-    return Stream.of(SECRET, Map.of("value", SECRET), List.of(Map.of("new", SECRET)));
+  static Stream<Arguments> listHeaderValues() {
+    return Stream.of(Arguments.of("password", SECRET), Arguments.of("password", Map.of("value", SECRET)), Arguments.of("password", List.of(Map.of("new", SECRET))), Arguments.of("setting", Map.of("name", "password", "value", SECRET)));
   }
 
   @ParameterizedTest
   @MethodSource("listHeaderValues")
-  void replacesAHeadersSecretInTheWholeMessage(Object value) throws IOException {
+  void replacesAHeadersSecretInTheWholeMessage(String name, Object value) throws IOException {
     AMQP.BasicProperties properties =
         new AMQP.BasicProperties.Builder()
-            .headers(Map.of("password", value, "plan", Map.of("value", "gold")))
+            .headers(Map.of(name, value, "plan", Map.of("value", "gold")))
             .build();
 
     RabbitMessage message =
