@@ -19,6 +19,8 @@ final class SqlAccountCases {
   static final List<Case> ALL =
       List.of(
           new Case("mariadb-password-rotation", 1, SqlAccountCases::rotatePassword),
+ new Case("mariadb-query-quota", 1, SqlAccountCases::exhaustQueryQuota),
+ new Case("mariadb-login-transaction", 1, SqlAccountCases::readLoginState),
           new Case(
               "sql-connection-limit",
               1,
@@ -91,6 +93,39 @@ final class SqlAccountCases {
     } finally {
       closeAll(pooled);
     }
+  }
+
+  /** The logins and inserts leave less of the quota than one probe for each login would need. */
+  private static Object exhaustQueryQuota(Environment environment, int size) throws Exception {
+    String user = "metered_" + ProcessHandle.current().pid();
+    try (Connection administration = environment.connectDatabase("mariadb")) {
+      executeSql(administration, "CREATE OR REPLACE USER " + user + " WITH MAX_QUERIES_PER_HOUR 200");
+      executeSql(administration, "CREATE OR REPLACE DATABASE " + user);
+      executeSql(administration, "CREATE TABLE " + user + ".counts (id INT)");
+      executeSql(administration, "GRANT ALL ON " + user + ".* TO " + user);
+      for (int index = 0; index < 85; index++) {
+        try (Connection connection = DriverManager.getConnection(getAddress(environment, "mariadb") + user + OPTIONS, user, "")) {
+          executeSql(connection, "INSERT INTO counts VALUES (1)");
+        }
+      }
+      return queryNumber(administration, "SELECT COUNT(*) FROM " + user + ".counts");
+    }
+  }
+
+  /** Without autocommit, a new connection is in a transaction only if {@code initSql} began one. */
+  private static Object readLoginState(Environment environment, int size) throws Exception {
+    String user = "manual_" + ProcessHandle.current().pid();
+    try (Connection administration = environment.connectDatabase("mariadb")) {
+      executeSql(administration, "CREATE OR REPLACE USER " + user);
+    }
+    List<Object> states = new ArrayList<>();
+    for (String option : List.of("", "&initSql=BEGIN", "&sessionVariables=completion_type=2")) {
+      String url = getAddress(environment, "mariadb") + OPTIONS + "&autocommit=false" + option;
+      try (Connection connection = DriverManager.getConnection(url, user, "")) {
+        states.add(queryNumber(connection, "SELECT @@in_transaction"));
+      }
+    }
+    return states;
   }
 
   private static String getAddress(Environment environment, String scheme) {

@@ -1,5 +1,6 @@
 package io.raceproof.agent.hook.jdbc;
 
+import java.util.regex.Matcher;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashMap;
@@ -13,9 +14,10 @@ import java.util.regex.Pattern;
  * @param countsLogins whether failed logins lock the account, or logins have an hourly quota
  * @param hasSpareSlots whether each process can keep a connection: the account has no limit of its
  *     own, and the server is at most half full
+ * @param hourlyQueryQuota 0 if the account has none
  */
-record AccountLimits(long freeSlotCount, boolean countsLogins, boolean hasSpareSlots) {
-  static final AccountLimits NONE = new AccountLimits(Long.MAX_VALUE, false, true);
+record AccountLimits(long freeSlotCount, boolean countsLogins, boolean hasSpareSlots, long hourlyQueryQuota) {
+  static final AccountLimits NONE = new AccountLimits(Long.MAX_VALUE, false, true, 0);
 
   private static final String POSTGRESQL_QUERY =
       """
@@ -34,6 +36,7 @@ record AccountLimits(long freeSlotCount, boolean countsLogins, boolean hasSpareS
       "SELECT count(*) AS total FROM information_schema.processlist WHERE user = substring_index(user(), '@', 1)";
   private static final Pattern LOGIN_COUNTER =
       Pattern.compile("(FAILED_LOGIN_ATTEMPTS|MAX_CONNECTIONS_PER_HOUR) [1-9]");
+  private static final Pattern QUERY_QUOTA = Pattern.compile("MAX_QUERIES_PER_HOUR (\\d{1,18})");
 
   /** MariaDB's default of {@code max_password_errors}. */
   private static final long UNLIMITED_ERROR_COUNT = 0xFFFF_FFFFL;
@@ -55,12 +58,13 @@ record AccountLimits(long freeSlotCount, boolean countsLogins, boolean hasSpareS
     // A pooler announces a process id of its own, and shares the server's slots among its clients.
     Object announcedId = connection.getClass().getMethod("getBackendPID").invoke(connection);
     return String.valueOf(announcedId).equals(row.get("pid"))
-        ? new AccountLimits(Long.parseLong(row.get("free")), false, false)
+        ? new AccountLimits(Long.parseLong(row.get("free")), false, false, 0)
         : NONE;
   }
 
   private static AccountLimits probeMysql(Connection connection) throws SQLException {
-    boolean hasLoginCounter = hasLoginCounter(connection);
+    String definition = readUserDefinition(connection);
+    Matcher quota = QUERY_QUOTA.matcher(definition);
     Map<String, Long> values = new HashMap<>();
     for (String query : new String[] {VARIABLES_QUERY, STATUS_QUERY}) {
       IdentityProbe.listRows(connection, query)
@@ -76,19 +80,18 @@ record AccountLimits(long freeSlotCount, boolean countsLogins, boolean hasSpareS
     }
     return new AccountLimits(
         freeCount,
-        hasLoginCounter
+        LOGIN_COUNTER.matcher(definition).find()
             || values.getOrDefault("max_password_errors", UNLIMITED_ERROR_COUNT)
                 < UNLIMITED_ERROR_COUNT,
-        accountLimit <= 0 && freeCount >= serverLimit / 2);
+        accountLimit <= 0 && freeCount >= serverLimit / 2,
+ quota.find() ? Long.parseLong(quota.group(1)) : 0);
   }
 
-  private static boolean hasLoginCounter(Connection connection) {
+  private static String readUserDefinition(Connection connection) {
     try {
-      return LOGIN_COUNTER
-          .matcher(IdentityProbe.listRows(connection, "SHOW CREATE USER CURRENT_USER()").toString())
-          .find();
+      return IdentityProbe.listRows(connection, "SHOW CREATE USER CURRENT_USER()").toString();
     } catch (SQLException unsupported) {
-      return false;
+      return "";
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.raceproof.agent.hook.jdbc;
 
+import io.raceproof.stores.sql.model.SqlSession;
 import static io.raceproof.agent.hook.jdbc.CatalogReader.readClockMillis;
 
 import io.raceproof.agent.sql.CatalogThread;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A database account that the catalog reader shares with the service. The reader leaves the last
  * connection slot free. If the server counts logins, it logs in only just after the service has,
- * while the password is known to be valid, and keeps that connection. Thread-safe.
+ * while the password is known to be valid, and keeps that connection. If the server counts queries, the reader and the probes keep to a {@link QueryBudget}. Thread-safe.
  */
 final class CatalogAccount implements CatalogConnector {
   private static final int MAX_ACCOUNT_COUNT = 4096;
@@ -31,12 +32,14 @@ final class CatalogAccount implements CatalogConnector {
 
   private final JdbcUrl url;
   private final LoginRetry retry = new LoginRetry(this);
+  private final QueryBudget queryBudget = new QueryBudget();
 
   /** {@link CatalogThread} holds its tasks weakly. */
   private final Runnable expiryTask = this::closeExpiredConnection;
 
   private volatile @Nullable CatalogLogin login;
   private volatile AccountLimits limits = AccountLimits.NONE;
+  private volatile SqlSession.@Nullable Server probedServer;
   private volatile long serviceLoginMillis;
   private volatile long nextProbeMillis = Long.MIN_VALUE;
   private volatile long suspensionEndMillis = Long.MIN_VALUE;
@@ -68,11 +71,22 @@ final class CatalogAccount implements CatalogConnector {
     return retry;
   }
 
-  /** The service has just opened {@code connection} with the arguments of {@code serviceLogin}. */
-  void noteServiceLogin(CatalogLogin serviceLogin, Connection connection) {
+  void setProbedServer(SqlSession.Server server) {
+    probedServer = server;
+  }
+
+  /**
+   * The service has just opened {@code connection} with the arguments of {@code serviceLogin}.
+   *
+   * @return an earlier login's settings if no probes may be sent on {@code connection}, else null
+   */
+  SqlSession.@Nullable Server noteServiceLogin(CatalogLogin serviceLogin, Connection connection) {
     long nowMillis = readClockMillis();
     login = serviceLogin;
     serviceLoginMillis = nowMillis;
+    if (probedServer != null && !tryReserveQueries(QueryBudget.PROBE_QUERY_COUNT)) {
+      return probedServer;
+    }
     if (nowMillis >= nextProbeMillis) {
       nextProbeMillis = nowMillis + PROBE_INTERVAL_MILLIS;
       limits = AccountLimits.probeLimits(connection, url);
@@ -82,6 +96,7 @@ final class CatalogAccount implements CatalogConnector {
         suspendReader();
       }
     }
+    return null;
   }
 
   /** Makes the reader give up its slot after the current read, and take none for a while. */
@@ -98,6 +113,7 @@ final class CatalogAccount implements CatalogConnector {
 
   @Override
   public Connection acquireConnection() throws SQLException {
+    reserveRead();
     Connection connection = idleConnection;
     idleConnection = null;
     if (connection != null && !connection.isValid(VALIDATION_TIMEOUT_SECONDS)) {
@@ -120,6 +136,17 @@ final class CatalogAccount implements CatalogConnector {
       closeConnection(connection);
       throw failure;
     }
+  }
+
+  @Override
+  public void reserveRead() throws LoginDeferredException {
+    if (!tryReserveQueries(QueryBudget.CATALOG_QUERY_COUNT)) {
+      throw new LoginDeferredException("the agent has used its share of MAX_QUERIES_PER_HOUR");
+    }
+  }
+
+  private boolean tryReserveQueries(int queryCount) {
+    return queryBudget.tryReserveQueries(queryCount, limits.hourlyQueryQuota(), readClockMillis());
   }
 
   @Override

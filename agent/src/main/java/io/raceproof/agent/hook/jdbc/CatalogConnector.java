@@ -12,6 +12,9 @@ interface CatalogConnector {
    */
   Connection acquireConnection() throws SQLException;
 
+  /** Permits one more schema's read on the acquired connection, which includes the first. */
+  default void reserveRead() throws LoginDeferredException {}
+
   default void releaseConnection(Connection connection) throws SQLException {
     connection.close();
   }

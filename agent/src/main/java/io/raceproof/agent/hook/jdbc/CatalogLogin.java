@@ -19,11 +19,11 @@ final class CatalogLogin {
   /** The class of SQLSTATEs for an invalid authorization. */
   private static final String AUTHORIZATION_STATE = "28";
 
-  /** With this option, a login would recreate a database that the service has dropped. */
-  private static final String CREATE_DATABASE = "createDatabaseIfNotExist";
+  /** With these, a login would recreate a dropped database, and a SHOW statement could block. */
+  private static final String DISABLED_OPTIONS = "(?i:createDatabaseIfNotExist|useCursorFetch)";
 
-  private static final Pattern CREATION_OPTION =
-      Pattern.compile("(?i)([?&]" + CREATE_DATABASE + "=)[^&]*");
+  private static final Pattern DISABLED_SETTING =
+      Pattern.compile("([?&]" + DISABLED_OPTIONS + "=)[^&]*");
 
   private static final int MAX_CAUSE_DEPTH = 8;
 
@@ -38,10 +38,10 @@ final class CatalogLogin {
   /** The service has just connected with these arguments. */
   CatalogLogin(Driver driver, String url, @Nullable Properties properties) {
     this.driver = driver;
-    this.url = CREATION_OPTION.matcher(url).replaceAll("$1false");
+    this.url = DISABLED_SETTING.matcher(url).replaceAll("$1false");
     this.properties = properties == null ? new Properties() : (Properties) properties.clone();
     this.properties.replaceAll(
-        (name, value) -> CREATE_DATABASE.equalsIgnoreCase(name.toString()) ? "false" : value);
+        (name, value) -> name.toString().matches(DISABLED_OPTIONS) ? "false" : value);
     hash = 31 * url.hashCode() + this.properties.hashCode();
     REFUSED_HASHES.remove(hash);
   }

@@ -102,6 +102,9 @@ final class CatalogReader {
       }
       while (!monitors.isEmpty()) {
         monitors.remove().readConstraints(connection);
+        if (!monitors.isEmpty()) {
+          source.reserveRead();
+        }
       }
     } finally {
       source.releaseConnection(connection);

@@ -1,5 +1,7 @@
 package io.raceproof.agent.hook.jdbc;
 
+import java.sql.SQLSyntaxErrorException;
+import java.sql.Statement;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.sql.CatalogThread;
 import io.raceproof.agent.weave.Advice;
@@ -89,12 +91,34 @@ final class DriverAdvice {
             connection,
             account == null ? 0 : LoginTimeout.findMillis(url, properties),
             () -> {
-              if (account != null) {
+              boolean transactionOpen = DriverInternals.hasLoginTransaction(connection);
+              SqlSession.Server knownServer = account == null ? null :
                 account.noteServiceLogin(new CatalogLogin(driver, text, properties), connection);
+              try {
+                return new Session(connection, url, account, knownServer);
+              } finally {
+                if (knownServer == null && !transactionOpen) {
+                  endProbeTransaction(connection);
+                }
               }
-              return new Session(connection, url, account);
             });
+    if (account != null) {
+      account.setProbedServer(session.getServer());
+    }
     InterceptionAdvice.addHandler(connection, new ConnectionHandler(session));
+  }
+
+  /**
+   * Only MariaDB's driver can open a connection without autocommit. A plain ROLLBACK would obey the server's {@code completion_type}.
+   */
+  private static void endProbeTransaction(Connection connection) throws SQLException {
+    if (!connection.getAutoCommit()) {
+      try (Statement statement = connection.createStatement()) {
+        statement.execute("ROLLBACK AND NO CHAIN NO RELEASE");
+      } catch (SQLSyntaxErrorException unsupportedByProxy) {
+        connection.rollback();
+      }
+    }
   }
 
   @Advice.Recover(

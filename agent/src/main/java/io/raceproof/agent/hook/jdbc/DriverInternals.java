@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 
 /** What JDBC does not offer, through each driver's own members. Thread-safe. */
 final class DriverInternals {
+  private static final int IN_TRANSACTION_FLAG = 1;
   private static final Map<Class<?>, Optional<Rewinder>> REWINDERS = new ConcurrentHashMap<>();
 
   private static final Map<Class<?>, Optional<Method>> STATE_GETTERS = new ConcurrentHashMap<>();
@@ -38,6 +39,20 @@ final class DriverInternals {
           STATE_GETTERS.computeIfAbsent(connection.getClass(), DriverInternals::findStateGetter);
       return getState.isPresent() && getState.get().invoke(connection).toString().equals("FAILED");
     } catch (ReflectiveOperationException unsupportedVersion) {
+      return false;
+    }
+  }
+
+  /** Whether the {@code initSql} of MariaDB's driver has left a new connection in a transaction. */
+  static boolean hasLoginTransaction(Connection connection) throws SQLException {
+    if (connection.getAutoCommit()) {
+      return false;
+    }
+    try {
+      Method getContext = connection.getClass().getMethod("getContext");
+      Method getStatus = getContext.getReturnType().getMethod("getServerStatus");
+      return ((int) getStatus.invoke(getContext.invoke(connection)) & IN_TRANSACTION_FLAG) != 0;
+    } catch (ReflectiveOperationException versionWithoutInitSql) {
       return false;
     }
   }

@@ -163,9 +163,10 @@ final class IdentityProbe {
   static List<Map<String, String>> listRows(Connection connection, String query)
       throws SQLException {
     List<Map<String, String>> rows = new ArrayList<>();
-    try (Statement statement = connection.createStatement();
-        ResultSet result = statement.executeQuery(query)) {
-      while (result.next()) {
+    try (Statement statement = connection.createStatement()) {
+      // With a default fetch size, Connector/J 8 awaits a cursor that some SHOW statements lack.
+      statement.setFetchSize(0);
+      for (ResultSet result = statement.executeQuery(query); result.next(); ) {
         Map<String, String> row = new HashMap<>();
         for (int index = 1; index <= result.getMetaData().getColumnCount(); index++) {
           row.put(

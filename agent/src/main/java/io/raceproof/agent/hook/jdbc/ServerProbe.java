@@ -6,16 +6,14 @@ import io.raceproof.agent.util.LocalNetwork;
 import io.raceproof.stores.sql.model.SqlSession;
 import java.net.UnknownHostException;
 import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.Map;
 import java.util.TreeMap;
 
 /** Asks a new connection for the server settings that a replay must reproduce. */
 final class ServerProbe {
   private static final String POSTGRESQL_QUERY =
-      "SELECT 'default_transaction_isolation', current_setting('default_transaction_isolation') UNION ALL SELECT 'schema', current_schema()";
+      "SELECT 'default_transaction_isolation' AS variable_name, current_setting('default_transaction_isolation') AS value UNION ALL SELECT 'schema', current_schema()";
   // With innodb_snapshot_isolation, MariaDB refuses the lost updates that it otherwise allows.
   private static final String MYSQL_QUERY =
       "SHOW VARIABLES WHERE Variable_name IN ('tx_isolation', 'transaction_isolation', 'innodb_snapshot_isolation')";
@@ -27,14 +25,8 @@ final class ServerProbe {
     boolean postgresql = url.product().equals("postgresql");
     Map<String, String> settings =
         new TreeMap<>(postgresql ? Map.of() : Map.of("innodb_snapshot_isolation", "OFF"));
-    try (Statement statement = connection.createStatement();
-        ResultSet rows = statement.executeQuery(postgresql ? POSTGRESQL_QUERY : MYSQL_QUERY)) {
-      while (rows.next()) {
-        settings.put(
-            rows.getString(1).replace("tx_", "transaction_"),
-            requireNonNullElse(rows.getString(2), ""));
-      }
-    }
+    IdentityProbe.listRows(connection, postgresql ? POSTGRESQL_QUERY : MYSQL_QUERY)
+        .forEach(row -> settings.put(row.getOrDefault("variable_name", "").replace("tx_", "transaction_"), row.getOrDefault("value", "")));
     String schema = requireNonNullElse(settings.remove("schema"), "");
     String product =
         postgresql

@@ -53,24 +53,30 @@ final class Session {
   private @Nullable Transaction transaction;
 
   /**
-   * {@code connector} opens another connection like this one; null if constraints are not recorded.
+   * {@code connector} opens another connection like this one; null if constraints are not recorded. With {@code knownServer}, no query is sent.
    */
-  Session(Connection connection, JdbcUrl url, @Nullable CatalogConnector connector)
+  Session(Connection connection, JdbcUrl url, @Nullable CatalogConnector connector, SqlSession.@Nullable Server knownServer)
       throws SQLException, UnknownHostException {
     Templates.preloadParser();
     connectionReference = new WeakReference<>(connection);
     identity = url.resolveIdentity();
     endpoint = SqlEndpoint.of(identity);
-    server = ServerProbe.probeServer(connection, url);
+    server = knownServer != null ? knownServer : ServerProbe.probeServer(connection, url);
     snapshotByDefault =
         server.settings().stream().anyMatch(setting -> usesSnapshot(setting.value()));
     snapshotReads = snapshotByDefault;
     this.connector = connector;
     if (connector != null) {
-      endpoint.refreshTarget(connection);
+      if (knownServer == null) {
+        endpoint.refreshTarget(connection);
+      }
       ConstraintMonitor.updateConnector(identity, connector);
       var unused = ConstraintMonitor.getMonitor(identity, server.schema(), connector);
     }
+  }
+
+  SqlSession.Server getServer() {
+    return server;
   }
 
   SqlTemplate getTemplate(String sql) {

@@ -58,6 +58,23 @@ class CatalogAccountIT {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"200, 0", "10000, 3"})
+  void readerUsesOnePercentOfTheHourlyQueries(int quota, int readCount) throws Exception {
+    try (StoreSet stores = SqlFixture.createStores(directory)) {
+      String url = LocalServers.startDatabase(stores, "mariadb");
+      administer(url, "GRANT ALL ON shop.* TO shop IDENTIFIED BY 'first' WITH MAX_QUERIES_PER_HOUR " + quota);
+      try (Connection pooled = DriverManager.getConnection(url, "shop", "first")) {
+        CatalogAccount account = noteLogin(url, pooled);
+        for (int index = 0; index < readCount; index++) {
+          account.releaseConnection(account.acquireConnection());
+        }
+
+        assertThatThrownBy(account::acquireConnection).isInstanceOf(LoginDeferredException.class);
+      }
+    }
+  }
+
   private static CatalogAccount noteLogin(String url, Connection connection) throws SQLException {
     Properties properties = new Properties();
     properties.setProperty("user", "shop");
