@@ -1,5 +1,6 @@
 package io.raceproof.agent.hook.kafka;
 
+import org.apache.kafka.common.errors.InterruptException;
 import io.raceproof.agent.context.Activation;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.context.Backend;
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * Confined to the polling thread.
  */
 final class SandboxConsumer {
+  private static final long PAUSED_POLL_NANOS = 100_000_000;
   private static final WeakIdentityMap<Object, SandboxConsumer> CONSUMERS = new WeakIdentityMap<>();
 
   private final RecordDeserializer deserializer;
@@ -115,7 +117,13 @@ final class SandboxConsumer {
       addPartitions(topics.stream().map(topic -> new TopicPartition(topic, 0)));
       return ConsumerRecords.empty();
     }
-    String pausedRegex = toRegex(pausedPartitions.stream().map(TopicPartition::topic));
+    Set<String> pausedTopics = pausedPartitions.stream().map(TopicPartition::topic).collect(Collectors.toSet());
+    if (!pausedTopics.isEmpty()
+        && positions.keySet().stream().map(TopicPartition::topic).allMatch(pausedTopics::contains)) {
+      awaitNextStep();
+      return ConsumerRecords.empty();
+    }
+    String pausedRegex = toRegex(pausedTopics.stream());
     ConsumerIdentity identity =
         new ConsumerIdentity(
             state.getIdentity().id(),
@@ -142,6 +150,17 @@ final class SandboxConsumer {
       throw new HostException(
           new SerializationException(
               "cannot deserialize a record of " + records.get(0).topic(), failure));
+    }
+  }
+
+  /**
+   * A paused consumer keeps its partitions, and must get to its {@code resume}. The host ends a consumer's sleep after each step.
+   */
+  private static void awaitNextStep() {
+    try {
+      AgentRuntime.getBackend().sleepVirtually(PAUSED_POLL_NANOS);
+    } catch (InterruptedException interruption) {
+      throw new HostException(new InterruptException(interruption));
     }
   }
 

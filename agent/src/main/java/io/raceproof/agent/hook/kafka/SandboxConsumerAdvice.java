@@ -48,6 +48,19 @@ final class SandboxConsumerAdvice {
     }
   }
 
+  /** The other protocol has a background thread, which spins without a broker. */
+  @Before(type = "org.apache.kafka.clients.consumer.internals.ConsumerDelegateCreator",
+    method = "create(Lorg/apache/kafka/clients/consumer/ConsumerConfig;", optional = true, replaceArgument = 0)
+  static ConsumerConfig selectClassicProtocol(@Argument(0) ConsumerConfig config) {
+    if (!AgentRuntime.getBackend().isReplay() || !"consumer".equalsIgnoreCase(config.getString("group.protocol"))) {
+      return config;
+    }
+    Map<String, Object> settings = new HashMap<>(config.originals());
+    settings.put("group.protocol", "classic");
+    settings.remove("group.remote.assignor");
+    return toConfig(settings);
+  }
+
   @After(type = CONSUMER, method = "subscribe")
   static void subscribeTo(@This Object consumer, @Argument(0) Object subscription) {
     updateConsumer(consumer, sandboxed -> sandboxed.subscribeTo(subscription));
