@@ -1,5 +1,7 @@
 package com.example.jdk;
 
+import java.nio.channels.SocketChannel;
+import java.net.Socket;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -21,6 +23,13 @@ public final class LongPollApp {
     URI queue = URI.create(arguments[1]);
     if (arguments[0].equals("socket")) {
       queue.toURL().openStream().close();
+    } else if (arguments[0].startsWith("resetting")) {
+      try (Socket socket = arguments[0].endsWith("socket") ? new Socket() : SocketChannel.open().socket()) {
+        socket.connect(new InetSocketAddress(queue.getHost(), queue.getPort()));
+        socket.setSoLinger(true, 0);
+        socket.getOutputStream().write('G');
+        socket.getInputStream().readAllBytes();
+      }
     } else {
       HttpClient.newHttpClient()
           .send(HttpRequest.newBuilder(queue).build(), HttpResponse.BodyHandlers.discarding());

@@ -1,5 +1,6 @@
 package io.raceproof.agent;
 
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -19,7 +20,7 @@ class ExitWaitIT {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   @ParameterizedTest
-  @ValueSource(strings = {"socket", "channel"})
+  @ValueSource(strings = {"socket", "channel", "resetting-socket", "resetting-channel"})
   void longPollEndsBeforeTheExitWaitsForACollector(String client) throws IOException {
     try (ServerSocket stalled = new ServerSocket(0, 50, LOOPBACK);
         ServerSocket queue = new ServerSocket(0, 50, LOOPBACK);
@@ -37,7 +38,12 @@ class ExitWaitIT {
         poll.setSoTimeout((int) TIMEOUT.toMillis());
         assertThat(poll.getInputStream().read()).isEqualTo('G');
         jvm.requestExit();
-        poll.getInputStream().readAllBytes();
+        Throwable failure = catchThrowable(poll.getInputStream()::readAllBytes);
+        if (client.startsWith("resetting")) {
+          assertThat(failure).hasMessageContaining("reset");
+        } else {
+          assertThat(failure).isNull();
+        }
       }
       assertThat(jvm.getOutput()).doesNotContain("raceproof: exiting");
 

@@ -1,5 +1,8 @@
 package io.raceproof.agent.hook.socket;
 
+import javax.net.ssl.SSLSocket;
+import java.net.StandardSocketOptions;
+import java.io.IOException;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.weave.Advice.After;
 import io.raceproof.agent.weave.Advice.Before;
@@ -30,14 +33,14 @@ final class SocketAdvice {
       method = {"connect(", "blockingConnect("})
   static void addChannel(@This SocketChannel channel) {
     if (!Emitter.isEmitterThread()) {
-      AgentRuntime.getBackend().closeAtExit(channel, SocketChannel::shutdownOutput);
+      AgentRuntime.getBackend().closeAtExit(channel, SocketAdvice::endChannel);
     }
   }
 
   @Before(type = "java.net.Socket", method = "connect(Ljava/net/SocketAddress;I)")
   static void addSocket(@This Socket socket) {
     if (!Emitter.isEmitterThread()) {
-      AgentRuntime.getBackend().closeAtExit(socket, Socket::shutdownOutput);
+      AgentRuntime.getBackend().closeAtExit(socket, SocketAdvice::endSocket);
     }
   }
 
@@ -71,6 +74,24 @@ final class SocketAdvice {
   static void endWriteOrAccept(@Thrown @Nullable Throwable failure) {
     if (failure != null) {
       blockIfExiting();
+    }
+  }
+
+  /** With a linger time of 0, the halt would send a reset instead of an end of stream. */
+  private static void endChannel(SocketChannel channel) throws IOException {
+    if (channel.getOption(StandardSocketOptions.SO_LINGER) == 0) {
+      channel.close();
+    } else {
+      channel.shutdownOutput();
+    }
+  }
+
+  /** As {@link #endChannel}. The close of a TLS socket would signal an orderly end first. */
+  private static void endSocket(Socket socket) throws IOException {
+    if (socket.getSoLinger() != 0) {
+      socket.shutdownOutput();
+    } else if (!(socket instanceof SSLSocket)) {
+      socket.close();
     }
   }
 
