@@ -1,6 +1,5 @@
 package io.raceproof.emitter;
 
-import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import java.util.Collections;
@@ -14,12 +13,15 @@ import java.util.WeakHashMap;
  * analysis orders accesses only within a bounded lateness. Confined to the emitter's thread.
  */
 final class HoldExtensions {
-  private static final int MIN_TOKEN_LENGTH = 16;
+  /** Leaves an access to existing data 5 s to arrive before its window's deadline. */
+  private static final long STORED_WORD_TIMEOUT_MICROS = 10_000_000;
+
   private static final long MAX_TOTAL_WEIGHT = 1 << 20;
 
   /** Keeps the extended accesses within half of those that a seal can list. */
   private static final long ACCESS_WEIGHT = 512;
 
+  private final TokenCandidates candidates = new TokenCandidates();
   private final Map<EventHold, Long> deadlinesMicros = new WeakHashMap<>();
 
   /** The events that the current drain has kept. */
@@ -28,8 +30,7 @@ final class HoldExtensions {
   static boolean needsExtension(Event event, EventHold hold) {
     return hold.requiresRelease()
         || event.kind() == EventKind.VALUES
-        || mayContainToken(event.operation().request())
-        || mayContainToken(event.operation().response());
+        || !TokenCandidates.listHashes(event).isEmpty();
   }
 
   /**
@@ -40,6 +41,12 @@ final class HoldExtensions {
         deadlinesMicros.computeIfAbsent(
             hold, unused -> event.position().endMicros() + EventHold.EXTENDED_TIMEOUT_MICROS);
     if (nowMicros >= deadlineMicros) {
+      return false;
+    }
+    if (!hold.requiresRelease()
+        && !candidates.mayContainIssuedToken(event, hold)
+        && !event.accesses().isEmpty()
+        && nowMicros - event.position().endMicros() >= STORED_WORD_TIMEOUT_MICROS) {
       return false;
     }
     weights.merge(hold, sizeBytes + ACCESS_WEIGHT * event.accesses().size(), Long::sum);
@@ -57,33 +64,5 @@ final class HoldExtensions {
       deadlinesMicros.put(largest, Long.MIN_VALUE);
     }
     weights.clear();
-  }
-
-  /** Of the long runs of Base64 characters, only names such as {@code last_login_time} cannot. */
-  private static boolean mayContainToken(Bytes content) {
-    int runLength = 0;
-    boolean hasDigit = false;
-    boolean hasUpperCase = false;
-    boolean hasLowerCase = false;
-    boolean hasSeparator = false;
-    for (byte character : content.unwrap()) {
-      if (character >= '0' && character <= '9') {
-        hasDigit = true;
-      } else if (character >= 'A' && character <= 'Z') {
-        hasUpperCase = true;
-      } else if (character >= 'a' && character <= 'z') {
-        hasLowerCase = true;
-      } else if (character == '_' || character == '-' || character == '+' || character == '/') {
-        hasSeparator = true;
-      } else {
-        runLength = -1;
-        hasDigit = hasUpperCase = hasLowerCase = hasSeparator = false;
-      }
-      if (++runLength >= MIN_TOKEN_LENGTH
-          && (hasDigit || !hasSeparator || (hasUpperCase && hasLowerCase))) {
-        return true;
-      }
-    }
-    return false;
   }
 }

@@ -1,5 +1,8 @@
 package io.raceproof.emitter;
 
+import io.raceproof.protocol.event.ValueSummary;
+import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.Access;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.batch.Batch;
@@ -173,11 +176,33 @@ class EmitterSessionTest {
     assertThat(session.getLedger().acknowledged()).isEqualTo(2000);
   }
 
+  @Test
+  void accessesToAStoredIdAreSentBeforeTheWindowDeadline() {
+    EventHold hold = () -> false;
+    emitRead("GET account:3f2a9c1e-7b4d-4e8a", hold);
+    emitCommand("SET account:3f2a9c1e-7b4d-4e8a 8", hold);
+    emitCommand("SET grant:k3Jq8ZpX0vLm4TnB 7", hold);
+    emitRead("GET grant:k3Jq8ZpX0vLm4TnB", hold);
+    advanceMillis(12_000);
+
+    assertThat(session.getLedger().acknowledged()).isEqualTo(2);
+  }
+
+  private void emitRead(String request, EventHold hold) {
+    Event event = SampleEvents.createWrite("grant", clock.readMicros(), 10);
+    ValueSummary value = ValueSummary.ofNumber(7);
+    Access read = new Access(event.accesses().get(0).resource(), AccessType.READ, value, value);
+    emitCommand(request, hold, event.withAccesses(List.of(read)));
+  }
+
   private void emitCommand(String request, EventHold hold) {
-    Event write = SampleEvents.createWrite("grant", clock.readMicros(), 10);
+    emitCommand(request, hold, SampleEvents.createWrite("grant", clock.readMicros(), 10));
+  }
+
+  private void emitCommand(String request, EventHold hold, Event event) {
     Operation operation =
         new Operation(Protocol.REDIS, "", Bytes.ofUtf8(request), Bytes.EMPTY, Completion.REPLIED);
-    emitDeferredEvent(clock.readMicros(), hold, () -> write.withOperation(operation));
+    emitDeferredEvent(clock.readMicros(), hold, () -> event.withOperation(operation));
   }
 
   @Test

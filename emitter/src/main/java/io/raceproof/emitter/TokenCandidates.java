@@ -1,0 +1,76 @@
+package io.raceproof.emitter;
+
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.ValueSummary;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Finds the words of an event that could be tokens: long runs of Base64 characters, except names such as {@code last_login_time}. Not thread-safe.
+ */
+final class TokenCandidates {
+  private static final int MIN_TOKEN_LENGTH = 16;
+  private static final int MAX_WORD_COUNT = 4096;
+  private static final long HASH_MULTIPLIER = 1_099_511_628_211L;
+
+  /** Whether a word first appeared in a read of existing data, by the hash of its hold and itself. */
+  private final Map<Long, Boolean> storedByWord = new LinkedHashMap<>(16, 0.75f, true);
+
+  static List<Long> listHashes(Event event) {
+    List<Long> hashes = new ArrayList<>();
+    addHashes(event.operation().request(), hashes);
+    addHashes(event.operation().response(), hashes);
+    return hashes;
+  }
+
+  /** A request does not issue what it has found in a store. Pass each hold's events in order. */
+  boolean mayContainIssuedToken(Event event, EventHold hold) {
+    boolean stored = readsExistingData(event);
+    boolean issued = false;
+    for (long hash : listHashes(event)) {
+      issued |= !storedByWord.computeIfAbsent(hash * HASH_MULTIPLIER + System.identityHashCode(hold), unused -> stored);
+      if (storedByWord.size() > MAX_WORD_COUNT) {
+        storedByWord.remove(storedByWord.keySet().iterator().next());
+      }
+    }
+    return issued;
+  }
+
+  private static boolean readsExistingData(Event event) {
+    return event.accesses().stream().allMatch(access -> access.type() == AccessType.READ)
+        && event.accesses().stream().anyMatch(access -> !access.before().equals(ValueSummary.UNKNOWN) && !access.before().equals(ValueSummary.ABSENT));
+  }
+
+  private static void addHashes(Bytes content, List<Long> hashes) {
+    byte[] bytes = content.unwrap();
+    for (int start = 0, end = 0; start < bytes.length; start = ++end) {
+      long hash = 0;
+      boolean hasDigit = false;
+      boolean hasUpperCase = false;
+      boolean hasLowerCase = false;
+      boolean hasSeparator = false;
+      for (; end < bytes.length; end++) {
+        byte character = bytes[end];
+        if (character >= '0' && character <= '9') {
+          hasDigit = true;
+        } else if (character >= 'A' && character <= 'Z') {
+          hasUpperCase = true;
+        } else if (character >= 'a' && character <= 'z') {
+          hasLowerCase = true;
+        } else if (character == '_' || character == '-' || character == '+' || character == '/') {
+          hasSeparator = true;
+        } else {
+          break;
+        }
+        hash = hash * HASH_MULTIPLIER + character;
+      }
+      if (end - start >= MIN_TOKEN_LENGTH && (hasDigit || !hasSeparator || (hasUpperCase && hasLowerCase))) {
+        hashes.add(hash);
+      }
+    }
+  }
+}
