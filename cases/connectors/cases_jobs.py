@@ -65,3 +65,27 @@ add_job_case("timedwait", build_loop("applyDeposits(); synchronized (pool) { Tim
 add_job_case("guava", build_loop("applyDeposits(); com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly(100, TimeUnit.MILLISECONDS);"))
 add_job_case("service", "new com.google.common.util.concurrent.AbstractScheduledService() { protected void runOneIteration() { applyDeposits(); }"
              " protected Scheduler scheduler() { return Scheduler.newFixedDelaySchedule(100, 100, TimeUnit.MILLISECONDS); } }.startAsync();")
+
+
+def add_form_case(name, start, insertion="QUEUE.put(job);"):
+    queue = "record Job(Runnable body) {}\nstatic final class JobQueue extends LinkedBlockingQueue<Job> { void addJob(Job job) { super.add(job); } }\nstatic final JobQueue QUEUE = new JobQueue();"
+    Case("handoff_" + name, True, ("redis",), f"{READ} var done = new CompletableFuture<Long>(); Job job = new Job(() -> done.complete({WRITE})); {insertion} return done.get();",
+         members=MEMBERS + queue + "static ExecutorService group;", start=build_jedis_start() + start, control="handoff_queue", **OPTIONS)
+
+
+NETTY_GROUP = "new io.netty.util.concurrent.DefaultEventExecutorGroup(2)"
+TAKE_LOOP = build_loop("QUEUE.take().body().run();")
+add_form_case("batch", TAKE_LOOP, "QUEUE.addAll(List.of(job));")
+add_form_case("uninterruptible", build_loop("com.google.common.util.concurrent.Uninterruptibles.takeUninterruptibly(QUEUE).body().run();"))
+add_form_case("super", TAKE_LOOP, "QUEUE.addJob(job);")
+add_form_case("peek", build_loop("Job job = QUEUE.peek(); if (job == null) Thread.sleep(5); else { job.body().run(); QUEUE.remove(); }"))
+add_form_case("scheduled", "TIMER.scheduleWithFixedDelay(() -> { for (Job job; (job = QUEUE.poll()) != null; ) job.body().run(); }, 20, 20, TimeUnit.MILLISECONDS);")
+add_form_case("netty", f"group = {NETTY_GROUP};", "group.submit(job.body());")
+add_job_case("netty", NETTY_GROUP + ".scheduleWithFixedDelay(() -> applyDeposits(), 100, 100, TimeUnit.MILLISECONDS);")
+add_job_case("custom", "new com.google.common.util.concurrent.AbstractScheduledService() { protected void runOneIteration() { applyDeposits(); }\n"
+             "protected Scheduler scheduler() { return new CustomScheduler() { protected Schedule getNextSchedule() { return new Schedule(100, TimeUnit.MILLISECONDS); } }; } }.startAsync();")
+add_job_case("deadline", build_loop("if (System.currentTimeMillis() >= dueMillis) { applyDeposits(); dueMillis = System.currentTimeMillis() + 100; } Thread.sleep(20);"), "static long dueMillis;")
+
+UUID_KEY = "@:3f2a9c1e-7b4d-4e8a-9abc-def00000"
+Case("slow_response", True, ("redis",), f'String key = "{UUID_KEY}" + r.id(); long old = readBalance(key);\n{WRITE};\nif (r.amount() == 30) Thread.sleep(20000); return "ok";',
+     members=MEMBERS, start=build_jedis_start(), seed=f"set {UUID_KEY}# 500", audit=f"get {UUID_KEY}#", strict=True)

@@ -1,5 +1,6 @@
 package com.example.jdk;
 
+import com.example.jdk.jobs.NarrowingQueue;
 import com.google.common.util.concurrent.AbstractScheduledService;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.net.httpserver.HttpExchange;
@@ -155,6 +156,12 @@ public final class ConcurrencyApp {
 
   private void addJoinedIdioms() {
     Runnable inner = () -> mark("inner");
+    addIdiom("queue-inaccessible-element", () -> {
+      NarrowingQueue jobs = new NarrowingQueue();
+      jobs.addJob(inner);
+      Runnable job = jobs.poll();
+      job.run();
+    });
     addIdiom("submit", () -> pool.submit(inner).get());
     addIdiom("invoke-all", () -> pool.invokeAll(List.of(Executors.callable(inner))));
     addIdiom("run-async", () -> CompletableFuture.runAsync(inner).join());

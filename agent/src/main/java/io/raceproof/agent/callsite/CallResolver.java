@@ -1,5 +1,6 @@
 package io.raceproof.agent.callsite;
 
+import org.objectweb.asm.Type;
 import io.raceproof.agent.callsite.Replacements.Replacement;
 import java.util.HashMap;
 import java.util.Map;
@@ -13,10 +14,12 @@ import org.jspecify.annotations.Nullable;
 final class CallResolver {
   private final Replacements replacements;
   private final @Nullable ClassLoader loader;
+  private final String callerName;
   private final Map<String, Optional<QueueSubtype>> subtypes = new HashMap<>();
 
   /** A null {@code loader} leaves the calls on subtypes unchanged. */
-  CallResolver(Replacements replacements, @Nullable ClassLoader loader) {
+  CallResolver(Replacements replacements, @Nullable ClassLoader loader, String callerName) {
+    this.callerName = callerName;
     this.replacements = replacements;
     this.loader = loader;
   }
@@ -27,7 +30,7 @@ final class CallResolver {
    */
   CallResolver narrowToMethod(String owner, String name, String descriptor, boolean isBridge) {
     return isBridge || findForSubtype(owner, name, descriptor) != null
-        ? new CallResolver(replacements, null)
+        ? new CallResolver(replacements, null, callerName)
         : this;
   }
 
@@ -39,7 +42,20 @@ final class CallResolver {
   @Nullable Replacement findForCall(
       String owner, String name, String descriptor, boolean isStatic) {
     Replacement replacement = replacements.findForCall(owner, name, descriptor, isStatic);
-    return replacement != null || isStatic ? replacement : findForSubtype(owner, name, descriptor);
+    if (replacement != null || isStatic) {
+      return replacement;
+    }
+    replacement = findForSubtype(owner, name, descriptor);
+    return replacement != null && canCastResult(replacement, descriptor) ? replacement : null;
+  }
+
+  /** The original call never resolves its result's class, but a cast does. */
+  private boolean canCastResult(Replacement replacement, String descriptor) {
+    Type resultType = Type.getReturnType(descriptor);
+    Type classType = resultType.getSort() == Type.ARRAY ? resultType.getElementType() : resultType;
+    return resultType.equals(Type.getReturnType(replacement.descriptor()))
+        || classType.getSort() != Type.OBJECT
+        || (loader != null && ClassAccess.isAccessible(loader, callerName, classType.getInternalName()));
   }
 
   private @Nullable Replacement findForSubtype(String owner, String name, String descriptor) {

@@ -73,7 +73,7 @@ public final class CallSiteTransformer implements ClassFileTransformer {
     try {
       ClassReader reader = new ClassReader(classFile);
       CallResolver resolver =
-          new CallResolver(sleepsOnly ? sleepReplacements : replacements, loader);
+          new CallResolver(sleepsOnly ? sleepReplacements : replacements, loader, className);
       if (!referencesReplacedMethod(reader, resolver)) {
         return null;
       }

@@ -1,5 +1,6 @@
 package io.raceproof.agent.callsite;
 
+import java.util.stream.Stream;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.context.HandOffs;
 import io.raceproof.agent.context.Loops;
@@ -20,6 +21,19 @@ import org.jspecify.annotations.Nullable;
  */
 public final class QueueBatchCalls {
   private static final String LIBRARY = "jdk-concurrent";
+
+  private static final ClassValue<Boolean> INHERITS_BATCH_METHODS = new ClassValue<>() {
+    @Override
+    protected Boolean computeValue(Class<?> type) {
+      try {
+        return Stream.of(type.getMethods())
+            .filter(method -> method.getName().equals("addAll") || method.getName().equals("drainTo"))
+            .allMatch(method -> method.getDeclaringClass().getClassLoader() == null);
+      } catch (LinkageError missingSignatureType) {
+        return false;
+      }
+    }
+  };
 
   private QueueBatchCalls() {}
 
@@ -82,10 +96,10 @@ public final class QueueBatchCalls {
     }
   }
 
-  /** An application's own queue could notice a view, and the JDK's refuse null and themselves. */
+  /** An application's own method could notice a view, and the JDK's refuse null and themselves. */
   private static boolean acceptsView(Queue<?> queue, @Nullable Collection<?> collection) {
     return QueueCalls.isConcurrent(queue)
-        && queue.getClass().getClassLoader() == null
+        && INHERITS_BATCH_METHODS.get(queue.getClass())
         && collection != null
         && collection != queue;
   }

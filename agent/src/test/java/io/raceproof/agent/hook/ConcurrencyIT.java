@@ -58,6 +58,7 @@ class ConcurrencyIT {
         "thread",
         "latch",
         "complete",
+        "queue-inaccessible-element",
         "publisher-consume",
         "publisher-error",
         "virtual-thread",

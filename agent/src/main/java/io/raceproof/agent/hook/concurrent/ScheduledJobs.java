@@ -56,7 +56,7 @@ public final class ScheduledJobs {
    */
   static Object wrapDelayedFunction(Object function) {
     Object submitted = Forked.findPropagated(function);
-    String name = submitted == null || isInsideRequest() ? null : findClassName(submitted);
+    String name = submitted == null || isInsideRequest() ? null : findClassName(Wrappers.unwrapGuavaService(submitted));
     if (name == null) {
       return Forked.wrapUnary(function);
     }

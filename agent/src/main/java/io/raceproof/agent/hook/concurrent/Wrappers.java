@@ -68,6 +68,11 @@ final class Wrappers {
     return findGuavaService(unwrapAll(job, JOB_PREFIXES));
   }
 
+  /** As {@link #unwrapJob}, but only for the task of a Guava service. */
+  static Object unwrapGuavaService(Object task) {
+    return task.getClass().getName().startsWith(GUAVA_SERVICE_PREFIX) ? unwrapJob(task) : task;
+  }
+
   private static Object findGuavaService(Object task) {
     Object enclosing =
         task.getClass().getName().startsWith(GUAVA_SERVICE_PREFIX)

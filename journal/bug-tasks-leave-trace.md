@@ -1,0 +1,12 @@
+# tasks-leave-trace: more hand-offs and jobs whose races are `inconclusive`
+
+- **Found by** the clients' tester, a model, in nine forms.
+
+| Form | Cause | Fix |
+|---|---|---|
+| `addAll` on a subclass of a JDK queue | Only the JDK's own classes got the view that forks tasks | So does a subclass that inherits its batch methods |
+| Guava's `takeUninterruptibly` | The `take` is in a library | The application's call is replaced |
+| Guava's `CustomScheduler` | The job is inside a `Callable` of Guava | It is unwrapped to its service |
+
+- **Not attempted.** `super.add` in a subclass, a worker that peeks, a scheduled job that polls a queue, Netty's executors in two roles, and a loop that compares the clock with a deadline. The group `open/task-forms` shows them.
+- **Test.** The group `tasks/libraries`.
