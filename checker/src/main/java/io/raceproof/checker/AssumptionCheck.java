@@ -56,12 +56,23 @@ record AssumptionCheck(Production production, Certificate certificate) {
                 findFaithfulCounterpart(secondIndex)
                     .filter(
                         other ->
-                            !listResources(own).equals(listResources(other))
+                            (!listResources(own).equals(listResources(other)) && !(wasSplitByStore(first) && wasSplitByStore(second)))
                                 || (Steps.hasAccess(own, AccessType.UPDATE::equals)
                                     && !own.operation()
                                         .request()
                                         .equals(other.operation().request()))))
         .isPresent();
+  }
+
+  /** Whether production accessed all keys of {@code batch} at its site, on more than one store. */
+  private boolean wasSplitByStore(Event batch) {
+    List<Resource> resources = listResources(batch);
+    return resources.stream().map(Resource::store).distinct().count() > 1
+        && production.streamTrace(batch.position().traceId())
+            .filter(event -> event.site().equals(batch.site()))
+            .flatMap(event -> listResources(event).stream())
+            .toList()
+            .containsAll(resources);
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.raceproof.replay.fidelity;
 
+import io.raceproof.stores.api.StoreDrivers;
 import io.raceproof.protocol.config.Dependency;
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.AccessType;
@@ -96,7 +97,8 @@ final class Alignment {
         if (!haveEqualResults(event, repeated.get().event())) {
           return false;
         }
-      } else if (isRequired(event)) {
+      } else if (isRequired(event)
+          && steps.stream().noneMatch(step -> StoreDrivers.isMergedBatch(step.event(), event))) {
         // The number of attempts and of cache misses varies, and shifts the occurrences.
         missing = similar.stream().anyMatch(step -> isOccurrence(step, event)) ? null : event;
         return false;

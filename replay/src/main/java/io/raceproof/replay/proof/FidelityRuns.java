@@ -1,5 +1,6 @@
 package io.raceproof.replay.proof;
 
+import io.raceproof.stores.api.StoreDrivers;
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
@@ -75,11 +76,10 @@ final class FidelityRuns {
         plan.actors().roots().stream()
             .map(root -> root.position().traceId())
             .collect(Collectors.toSet());
-    Set<String> performedKeys =
+    List<RunStep> steps =
         Stream.concat(runsByActor.stream(), Stream.of(suspect))
-            .flatMap(run -> run.steps().stream())
-            .map(RunStep::stepKey)
-            .collect(Collectors.toSet());
+            .flatMap(run -> run.steps().stream()).toList();
+    Set<String> performedKeys = steps.stream().map(RunStep::stepKey).collect(Collectors.toSet());
     return plan.listActors().stream()
         .flatMap(actor -> plan.eventsByActor().get(actor).stream())
         .filter(
@@ -89,7 +89,7 @@ final class FidelityRuns {
                   && event.accesses().stream().anyMatch(this::mustBeRepeated)
                   && stepKey.endsWith("#0")
                   && rootTraceIds.contains(event.position().traceId())
-                  && !performedKeys.contains(stepKey);
+                  && !performedKeys.contains(stepKey) && steps.stream().noneMatch(step -> StoreDrivers.isMergedBatch(step.event(), event));
             })
         .map(write -> new Divergence(Divergence.Kind.MISSING_OPERATION, write))
         .findFirst();

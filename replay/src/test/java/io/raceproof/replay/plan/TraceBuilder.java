@@ -1,5 +1,6 @@
 package io.raceproof.replay.plan;
 
+import java.util.Collections;
 import io.raceproof.protocol.clock.Label;
 import io.raceproof.protocol.clock.TaskClock;
 import io.raceproof.protocol.codec.Bytes;
@@ -158,6 +159,17 @@ public final class TraceBuilder {
             : parts[1].matches("-?\\d+") && !parts[0].matches("H?GET .*")
                 ? new RedisValue.Int(Long.parseLong(parts[1]))
                 : new RedisValue.Text(Bytes.ofUtf8(parts[1]));
+    return addRedisEvent(micros, request, reply);
+  }
+
+  /** Adds one batch of {@code commands}, each with the reply 0. */
+  public TraceBuilder addRedisBatch(long micros, String... commands) {
+    return addRedisEvent(micros,
+        new RedisRequest(Stream.of(commands).map(TraceBuilder::parseCommand).toList(), true, List.of()),
+        new RedisValue.Array(Collections.nCopies(commands.length, new RedisValue.Int(0))));
+  }
+
+  private TraceBuilder addRedisEvent(long micros, RedisRequest request, RedisValue reply) {
     List<KeyEffect> effects = RedisClassifier.findEffects(request, reply);
     addEvent(
         EventKind.COMMAND,

@@ -1,5 +1,6 @@
 package io.raceproof.sandbox.testbed;
 
+import io.raceproof.stores.api.StoreDrivers;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Operation;
@@ -101,6 +102,11 @@ final class RecordedAddresses {
     List<Event> sameStep =
         sameCommands.stream().filter(event -> event.getId().equals(command.getId())).toList();
     stores.checkAddresses(sameStep.isEmpty() ? sameCommands : sameStep, List.of(command));
+    if (sameCommands.isEmpty()) {
+      recordedEvents.stream()
+          .filter(event -> StoreDrivers.isMergedBatch(command, event))
+          .forEach(part -> stores.checkAddresses(List.of(part), List.of(command)));
+    }
   }
 
   /** Throws {@link StoreRelocation} if {@code origin}'s deliveries came from another address. */

@@ -35,4 +35,9 @@ public interface ServerDriver {
 
   /** Passes all recorded content of {@code event} to the rewriters, and encodes their results. */
   Operation rewriteOperation(Event event, ValueRewriter requests, ValueRewriter responses);
+
+  /** Whether the request of {@code batch} has all commands of {@code part}, and further ones. */
+  default boolean includesCommands(Event batch, Event part) {
+    return false;
+  }
 }

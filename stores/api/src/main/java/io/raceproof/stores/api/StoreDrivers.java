@@ -1,5 +1,6 @@
 package io.raceproof.stores.api;
 
+import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.event.Protocol;
@@ -28,6 +29,19 @@ public final class StoreDrivers {
   /** Returns the driver of a publish or a delivery. */
   public static BrokerDriver getBrokerDriver(Event message) {
     return (BrokerDriver) getDriver(message.operation().protocol());
+  }
+
+  /**
+   * Whether {@code live} repeats {@code recorded} among other commands. A cluster's client splits a batch by node in production, but the sandbox has one node.
+   */
+  public static boolean isMergedBatch(Event live, Event recorded) {
+    Protocol protocol = recorded.operation().protocol();
+    return live.kind() == EventKind.COMMAND
+        && recorded.kind() == EventKind.COMMAND
+        && live.operation().protocol() == protocol
+        && live.position().traceId() == recorded.position().traceId()
+        && live.site().id() == recorded.site().id()
+        && findDriver(protocol).filter(driver -> driver.includesCommands(live, recorded)).isPresent();
   }
 
   public static boolean isBroadcast(Event delivery) {

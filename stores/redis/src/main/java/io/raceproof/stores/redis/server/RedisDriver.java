@@ -1,5 +1,6 @@
 package io.raceproof.stores.redis.server;
 
+import java.util.Set;
 import io.raceproof.payload.DisplayText;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Access;
@@ -135,6 +136,15 @@ public final class RedisDriver implements StoreDriver, BrokerDriver {
     return Objects.requireNonNullElseGet(
         RedisScripts.findDigest(command),
         () -> command.name() + RedisRewriting.listKeywords(command));
+  }
+
+  @Override
+  public boolean includesCommands(Event batch, Event part) {
+    RedisRequest whole = RedisRequest.fromBytes(batch.operation().request());
+    RedisRequest included = RedisRequest.fromBytes(part.operation().request());
+    return whole.commands().size() > included.commands().size()
+        && whole.watchedKeys().equals(included.watchedKeys())
+        && Set.copyOf(whole.commands()).containsAll(included.commands());
   }
 
   @Override
