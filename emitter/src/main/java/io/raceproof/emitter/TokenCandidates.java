@@ -14,6 +14,7 @@ import java.util.Map;
  */
 final class TokenCandidates {
   private static final int MIN_TOKEN_LENGTH = 16;
+  private static final int MIN_PASSWORD_LENGTH = 8;
   private static final int MAX_WORD_COUNT = 4096;
   private static final long HASH_MULTIPLIER = 1_099_511_628_211L;
 
@@ -68,7 +69,8 @@ final class TokenCandidates {
         }
         hash = hash * HASH_MULTIPLIER + character;
       }
-      if (end - start >= MIN_TOKEN_LENGTH && (hasDigit || !hasSeparator || (hasUpperCase && hasLowerCase))) {
+      int minLength = hasDigit && hasUpperCase && hasLowerCase ? MIN_PASSWORD_LENGTH : MIN_TOKEN_LENGTH;
+      if (end - start >= minLength && (hasDigit || !hasSeparator || (hasUpperCase && hasLowerCase))) {
         hashes.add(hash);
       }
     }

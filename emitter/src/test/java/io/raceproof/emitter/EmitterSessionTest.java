@@ -177,6 +177,14 @@ class EmitterSessionTest {
   }
 
   @Test
+  void eventThatMayHoldAGeneratedPasswordStaysHeld() {
+    emitCommand("SET grant:7 k3Jq8ZpX", () -> false);
+    advanceMillis(30_000);
+
+    assertThat(session.getLedger().acknowledged()).isZero();
+  }
+
+  @Test
   void accessesToAStoredIdAreSentBeforeTheWindowDeadline() {
     EventHold hold = () -> false;
     emitRead("GET account:3f2a9c1e-7b4d-4e8a", hold);
