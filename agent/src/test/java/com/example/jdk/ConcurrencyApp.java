@@ -156,12 +156,14 @@ public final class ConcurrencyApp {
 
   private void addJoinedIdioms() {
     Runnable inner = () -> mark("inner");
-    addIdiom("queue-inaccessible-element", () -> {
-      NarrowingQueue jobs = new NarrowingQueue();
-      jobs.addJob(inner);
-      Runnable job = jobs.poll();
-      job.run();
-    });
+    addIdiom(
+        "queue-inaccessible-element",
+        () -> {
+          NarrowingQueue jobs = new NarrowingQueue();
+          jobs.addJob(inner);
+          Runnable job = jobs.poll();
+          job.run();
+        });
     addIdiom("submit", () -> pool.submit(inner).get());
     addIdiom("invoke-all", () -> pool.invokeAll(List.of(Executors.callable(inner))));
     addIdiom("run-async", () -> CompletableFuture.runAsync(inner).join());

@@ -1,15 +1,15 @@
 package com.example.jdk;
 
-import java.nio.channels.SocketChannel;
-import java.net.Socket;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.channels.SocketChannel;
 
 /** Serves HTTP and waits in one long poll. Arguments: the client's name and the queue's URL. */
 public final class LongPollApp {
@@ -24,7 +24,8 @@ public final class LongPollApp {
     if (arguments[0].equals("socket")) {
       queue.toURL().openStream().close();
     } else if (arguments[0].startsWith("resetting")) {
-      try (Socket socket = arguments[0].endsWith("socket") ? new Socket() : SocketChannel.open().socket()) {
+      try (Socket socket =
+          arguments[0].endsWith("socket") ? new Socket() : SocketChannel.open().socket()) {
         socket.connect(new InetSocketAddress(queue.getHost(), queue.getPort()));
         socket.setSoLinger(true, 0);
         socket.getOutputStream().write('G');

@@ -19,8 +19,8 @@ final class SqlAccountCases {
   static final List<Case> ALL =
       List.of(
           new Case("mariadb-password-rotation", 1, SqlAccountCases::rotatePassword),
- new Case("mariadb-query-quota", 1, SqlAccountCases::exhaustQueryQuota),
- new Case("mariadb-login-transaction", 1, SqlAccountCases::readLoginState),
+          new Case("mariadb-query-quota", 1, SqlAccountCases::exhaustQueryQuota),
+          new Case("mariadb-login-transaction", 1, SqlAccountCases::readLoginState),
           new Case(
               "sql-connection-limit",
               1,
@@ -99,12 +99,15 @@ final class SqlAccountCases {
   private static Object exhaustQueryQuota(Environment environment, int size) throws Exception {
     String user = "metered_" + ProcessHandle.current().pid();
     try (Connection administration = environment.connectDatabase("mariadb")) {
-      executeSql(administration, "CREATE OR REPLACE USER " + user + " WITH MAX_QUERIES_PER_HOUR 200");
+      executeSql(
+          administration, "CREATE OR REPLACE USER " + user + " WITH MAX_QUERIES_PER_HOUR 200");
       executeSql(administration, "CREATE OR REPLACE DATABASE " + user);
       executeSql(administration, "CREATE TABLE " + user + ".counts (id INT)");
       executeSql(administration, "GRANT ALL ON " + user + ".* TO " + user);
       for (int index = 0; index < 85; index++) {
-        try (Connection connection = DriverManager.getConnection(getAddress(environment, "mariadb") + user + OPTIONS, user, "")) {
+        try (Connection connection =
+            DriverManager.getConnection(
+                getAddress(environment, "mariadb") + user + OPTIONS, user, "")) {
           executeSql(connection, "INSERT INTO counts VALUES (1)");
         }
       }

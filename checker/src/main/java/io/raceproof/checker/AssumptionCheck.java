@@ -56,7 +56,8 @@ record AssumptionCheck(Production production, Certificate certificate) {
                 findFaithfulCounterpart(secondIndex)
                     .filter(
                         other ->
-                            (!listResources(own).equals(listResources(other)) && !(wasSplitByStore(first) && wasSplitByStore(second)))
+                            (!listResources(own).equals(listResources(other))
+                                    && !(wasSplitByStore(first) && wasSplitByStore(second)))
                                 || (Steps.hasAccess(own, AccessType.UPDATE::equals)
                                     && !own.operation()
                                         .request()
@@ -68,7 +69,8 @@ record AssumptionCheck(Production production, Certificate certificate) {
   private boolean wasSplitByStore(Event batch) {
     List<Resource> resources = listResources(batch);
     return resources.stream().map(Resource::store).distinct().count() > 1
-        && production.streamTrace(batch.position().traceId())
+        && production
+            .streamTrace(batch.position().traceId())
             .filter(event -> event.site().equals(batch.site()))
             .flatMap(event -> listResources(event).stream())
             .toList()

@@ -10,7 +10,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Finds the words of an event that could be tokens: long runs of Base64 characters, except names such as {@code last_login_time}. Not thread-safe.
+ * Finds the words of an event that could be tokens: long runs of Base64 characters, except names
+ * such as {@code last_login_time}. Not thread-safe.
  */
 final class TokenCandidates {
   private static final int MIN_TOKEN_LENGTH = 16;
@@ -18,7 +19,9 @@ final class TokenCandidates {
   private static final int MAX_WORD_COUNT = 4096;
   private static final long HASH_MULTIPLIER = 1_099_511_628_211L;
 
-  /** Whether a word first appeared in a read of existing data, by the hash of its hold and itself. */
+  /**
+   * Whether a word first appeared in a read of existing data, by the hash of its hold and itself.
+   */
   private final Map<Long, Boolean> storedByWord = new LinkedHashMap<>(16, 0.75f, true);
 
   static List<Long> listHashes(Event event) {
@@ -33,7 +36,9 @@ final class TokenCandidates {
     boolean stored = readsExistingData(event);
     boolean issued = false;
     for (long hash : listHashes(event)) {
-      issued |= !storedByWord.computeIfAbsent(hash * HASH_MULTIPLIER + System.identityHashCode(hold), unused -> stored);
+      issued |=
+          !storedByWord.computeIfAbsent(
+              hash * HASH_MULTIPLIER + System.identityHashCode(hold), unused -> stored);
       if (storedByWord.size() > MAX_WORD_COUNT) {
         storedByWord.remove(storedByWord.keySet().iterator().next());
       }
@@ -43,7 +48,11 @@ final class TokenCandidates {
 
   private static boolean readsExistingData(Event event) {
     return event.accesses().stream().allMatch(access -> access.type() == AccessType.READ)
-        && event.accesses().stream().anyMatch(access -> !access.before().equals(ValueSummary.UNKNOWN) && !access.before().equals(ValueSummary.ABSENT));
+        && event.accesses().stream()
+            .anyMatch(
+                access ->
+                    !access.before().equals(ValueSummary.UNKNOWN)
+                        && !access.before().equals(ValueSummary.ABSENT));
   }
 
   private static void addHashes(Bytes content, List<Long> hashes) {
@@ -69,8 +78,10 @@ final class TokenCandidates {
         }
         hash = hash * HASH_MULTIPLIER + character;
       }
-      int minLength = hasDigit && hasUpperCase && hasLowerCase ? MIN_PASSWORD_LENGTH : MIN_TOKEN_LENGTH;
-      if (end - start >= minLength && (hasDigit || !hasSeparator || (hasUpperCase && hasLowerCase))) {
+      int minLength =
+          hasDigit && hasUpperCase && hasLowerCase ? MIN_PASSWORD_LENGTH : MIN_TOKEN_LENGTH;
+      if (end - start >= minLength
+          && (hasDigit || !hasSeparator || (hasUpperCase && hasLowerCase))) {
         hashes.add(hash);
       }
     }

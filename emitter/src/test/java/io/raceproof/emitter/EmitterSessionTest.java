@@ -1,8 +1,5 @@
 package io.raceproof.emitter;
 
-import io.raceproof.protocol.event.ValueSummary;
-import io.raceproof.protocol.event.AccessType;
-import io.raceproof.protocol.event.Access;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.batch.Batch;
@@ -12,11 +9,14 @@ import io.raceproof.protocol.batch.Gap;
 import io.raceproof.protocol.batch.Seal;
 import io.raceproof.protocol.clock.HybridClock;
 import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.Access;
+import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Protocol;
+import io.raceproof.protocol.event.ValueSummary;
 import io.raceproof.protocol.wire.Frame;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

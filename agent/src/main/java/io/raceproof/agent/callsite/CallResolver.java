@@ -1,11 +1,11 @@
 package io.raceproof.agent.callsite;
 
-import org.objectweb.asm.Type;
 import io.raceproof.agent.callsite.Replacements.Replacement;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.Type;
 
 /**
  * Finds the {@link Replacements} of one class's calls, including those whose receiver is declared
@@ -55,7 +55,8 @@ final class CallResolver {
     Type classType = resultType.getSort() == Type.ARRAY ? resultType.getElementType() : resultType;
     return resultType.equals(Type.getReturnType(replacement.descriptor()))
         || classType.getSort() != Type.OBJECT
-        || (loader != null && ClassAccess.isAccessible(loader, callerName, classType.getInternalName()));
+        || (loader != null
+            && ClassAccess.isAccessible(loader, callerName, classType.getInternalName()));
   }
 
   private @Nullable Replacement findForSubtype(String owner, String name, String descriptor) {

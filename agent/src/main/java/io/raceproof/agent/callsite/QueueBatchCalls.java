@@ -1,6 +1,5 @@
 package io.raceproof.agent.callsite;
 
-import java.util.stream.Stream;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.context.HandOffs;
 import io.raceproof.agent.context.Loops;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,18 +22,21 @@ import org.jspecify.annotations.Nullable;
 public final class QueueBatchCalls {
   private static final String LIBRARY = "jdk-concurrent";
 
-  private static final ClassValue<Boolean> INHERITS_BATCH_METHODS = new ClassValue<>() {
-    @Override
-    protected Boolean computeValue(Class<?> type) {
-      try {
-        return Stream.of(type.getMethods())
-            .filter(method -> method.getName().equals("addAll") || method.getName().equals("drainTo"))
-            .allMatch(method -> method.getDeclaringClass().getClassLoader() == null);
-      } catch (LinkageError missingSignatureType) {
-        return false;
-      }
-    }
-  };
+  private static final ClassValue<Boolean> INHERITS_BATCH_METHODS =
+      new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+          try {
+            return Stream.of(type.getMethods())
+                .filter(
+                    method ->
+                        method.getName().equals("addAll") || method.getName().equals("drainTo"))
+                .allMatch(method -> method.getDeclaringClass().getClassLoader() == null);
+          } catch (LinkageError missingSignatureType) {
+            return false;
+          }
+        }
+      };
 
   private QueueBatchCalls() {}
 

@@ -71,7 +71,10 @@ public final class ReferenceLinker {
         null);
     writeAdapter(
         writer,
-        new CallResolver(REPLACEMENTS, caller.lookupClass().getClassLoader(), Type.getInternalName(caller.lookupClass())),
+        new CallResolver(
+            REPLACEMENTS,
+            caller.lookupClass().getClassLoader(),
+            Type.getInternalName(caller.lookupClass())),
         adapterType.toMethodDescriptorString(),
         method,
         hasReceiver ? target.type().parameterType(0) : method.getDeclaringClass());

@@ -95,7 +95,9 @@ final class Replacements {
     addRule(QueueBatchCalls.class, QUEUE_TYPES, Queue.class, BlockingQueue.class);
     addRule(DequeCalls.class, DEQUE_TYPES, Deque.class, BlockingDeque.class);
     addRule(CollectionCalls.class, "util/Collection util/AbstractCollection", Collection.class);
-    rulesByOwner.put("com/google/common/util/concurrent/Uninterruptibles", List.of(new Rule(UninterruptibleCalls.class, List.of(), false)));
+    rulesByOwner.put(
+        "com/google/common/util/concurrent/Uninterruptibles",
+        List.of(new Rule(UninterruptibleCalls.class, List.of(), false)));
   }
 
   /** Returns only the replacements of {@link WaitCalls}. */

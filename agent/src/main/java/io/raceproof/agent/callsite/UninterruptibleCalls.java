@@ -12,10 +12,11 @@ public final class UninterruptibleCalls {
   }
 
   public static <E> void putUninterruptibly(BlockingQueue<E> queue, E element) {
-    deferInterruption(() -> {
-      QueueCalls.put(queue, element);
-      return true;
-    });
+    deferInterruption(
+        () -> {
+          QueueCalls.put(queue, element);
+          return true;
+        });
   }
 
   private static <T extends @Nullable Object> T deferInterruption(TimedWaitCalls.Wait<T> wait) {

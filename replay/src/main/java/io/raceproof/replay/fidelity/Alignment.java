@@ -1,6 +1,5 @@
 package io.raceproof.replay.fidelity;
 
-import io.raceproof.stores.api.StoreDrivers;
 import io.raceproof.protocol.config.Dependency;
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.AccessType;
@@ -12,6 +11,7 @@ import io.raceproof.replay.plan.Events;
 import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.schedule.Counterparts;
 import io.raceproof.stores.api.GeneratedKeys;
+import io.raceproof.stores.api.StoreDrivers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

@@ -1,6 +1,5 @@
 package io.raceproof.replay.proof;
 
-import io.raceproof.stores.api.StoreDrivers;
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
@@ -14,6 +13,7 @@ import io.raceproof.replay.plan.ActorSet;
 import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.schedule.RunContext;
 import io.raceproof.replay.schedule.Schedule;
+import io.raceproof.stores.api.StoreDrivers;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -78,7 +78,8 @@ final class FidelityRuns {
             .collect(Collectors.toSet());
     List<RunStep> steps =
         Stream.concat(runsByActor.stream(), Stream.of(suspect))
-            .flatMap(run -> run.steps().stream()).toList();
+            .flatMap(run -> run.steps().stream())
+            .toList();
     Set<String> performedKeys = steps.stream().map(RunStep::stepKey).collect(Collectors.toSet());
     return plan.listActors().stream()
         .flatMap(actor -> plan.eventsByActor().get(actor).stream())
@@ -89,7 +90,9 @@ final class FidelityRuns {
                   && event.accesses().stream().anyMatch(this::mustBeRepeated)
                   && stepKey.endsWith("#0")
                   && rootTraceIds.contains(event.position().traceId())
-                  && !performedKeys.contains(stepKey) && steps.stream().noneMatch(step -> StoreDrivers.isMergedBatch(step.event(), event));
+                  && !performedKeys.contains(stepKey)
+                  && steps.stream()
+                      .noneMatch(step -> StoreDrivers.isMergedBatch(step.event(), event));
             })
         .map(write -> new Divergence(Divergence.Kind.MISSING_OPERATION, write))
         .findFirst();

@@ -41,8 +41,14 @@ class FidelityTest {
   void allowsOneBatchForThePartsOfSeveralNodesIfItHasThemAll() {
     IntFunction<TraceBuilder> recorded = actor -> createUpdate(actor, "DEL a -> 0", "DEL b -> 0");
 
-    assertThat(findDivergence(recorded, actor -> createUpdate(actor).addRedisBatch(220, "DEL b", "DEL a"))).isEmpty();
-    assertThat(findDivergence(recorded, actor -> createUpdate(actor).addRedisBatch(220, "DEL c", "DEL a"))).contains(Kind.MISSING_OPERATION);
+    assertThat(
+            findDivergence(
+                recorded, actor -> createUpdate(actor).addRedisBatch(220, "DEL b", "DEL a")))
+        .isEmpty();
+    assertThat(
+            findDivergence(
+                recorded, actor -> createUpdate(actor).addRedisBatch(220, "DEL c", "DEL a")))
+        .contains(Kind.MISSING_OPERATION);
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.raceproof.replay.plan;
 
-import java.util.Collections;
 import io.raceproof.protocol.clock.Label;
 import io.raceproof.protocol.clock.TaskClock;
 import io.raceproof.protocol.codec.Bytes;
@@ -41,6 +40,7 @@ import io.raceproof.stores.redis.model.RedisRequest;
 import io.raceproof.stores.redis.model.RedisValue;
 import io.raceproof.stores.redis.model.Resp;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
@@ -164,8 +164,10 @@ public final class TraceBuilder {
 
   /** Adds one batch of {@code commands}, each with the reply 0. */
   public TraceBuilder addRedisBatch(long micros, String... commands) {
-    return addRedisEvent(micros,
-        new RedisRequest(Stream.of(commands).map(TraceBuilder::parseCommand).toList(), true, List.of()),
+    return addRedisEvent(
+        micros,
+        new RedisRequest(
+            Stream.of(commands).map(TraceBuilder::parseCommand).toList(), true, List.of()),
         new RedisValue.Array(Collections.nCopies(commands.length, new RedisValue.Int(0))));
   }
 

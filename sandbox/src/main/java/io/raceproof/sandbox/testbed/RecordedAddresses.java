@@ -1,6 +1,5 @@
 package io.raceproof.sandbox.testbed;
 
-import io.raceproof.stores.api.StoreDrivers;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Operation;
@@ -9,6 +8,7 @@ import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.http.HttpHeader;
 import io.raceproof.protocol.http.RecordedRequest;
+import io.raceproof.stores.api.StoreDrivers;
 import io.raceproof.stores.api.StoreRelocation;
 import io.raceproof.stores.api.StoreSet;
 import java.util.ArrayList;

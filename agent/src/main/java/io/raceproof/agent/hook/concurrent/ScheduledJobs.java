@@ -56,7 +56,10 @@ public final class ScheduledJobs {
    */
   static Object wrapDelayedFunction(Object function) {
     Object submitted = Forked.findPropagated(function);
-    String name = submitted == null || isInsideRequest() ? null : findClassName(Wrappers.unwrapGuavaService(submitted));
+    String name =
+        submitted == null || isInsideRequest()
+            ? null
+            : findClassName(Wrappers.unwrapGuavaService(submitted));
     if (name == null) {
       return Forked.wrapUnary(function);
     }

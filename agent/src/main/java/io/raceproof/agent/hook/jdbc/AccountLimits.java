@@ -1,10 +1,10 @@
 package io.raceproof.agent.hook.jdbc;
 
-import java.util.regex.Matcher;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -16,7 +16,8 @@ import java.util.regex.Pattern;
  *     own, and the server is at most half full
  * @param hourlyQueryQuota 0 if the account has none
  */
-record AccountLimits(long freeSlotCount, boolean countsLogins, boolean hasSpareSlots, long hourlyQueryQuota) {
+record AccountLimits(
+    long freeSlotCount, boolean countsLogins, boolean hasSpareSlots, long hourlyQueryQuota) {
   static final AccountLimits NONE = new AccountLimits(Long.MAX_VALUE, false, true, 0);
 
   private static final String POSTGRESQL_QUERY =
@@ -84,7 +85,7 @@ record AccountLimits(long freeSlotCount, boolean countsLogins, boolean hasSpareS
             || values.getOrDefault("max_password_errors", UNLIMITED_ERROR_COUNT)
                 < UNLIMITED_ERROR_COUNT,
         accountLimit <= 0 && freeCount >= serverLimit / 2,
- quota.find() ? Long.parseLong(quota.group(1)) : 0);
+        quota.find() ? Long.parseLong(quota.group(1)) : 0);
   }
 
   private static String readUserDefinition(Connection connection) {

@@ -1,9 +1,9 @@
 package io.raceproof.agent.hook.jdbc;
 
-import io.raceproof.stores.sql.model.SqlSession;
 import static io.raceproof.agent.hook.jdbc.CatalogReader.readClockMillis;
 
 import io.raceproof.agent.sql.CatalogThread;
+import io.raceproof.stores.sql.model.SqlSession;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A database account that the catalog reader shares with the service. The reader leaves the last
  * connection slot free. If the server counts logins, it logs in only just after the service has,
- * while the password is known to be valid, and keeps that connection. If the server counts queries, the reader and the probes keep to a {@link QueryBudget}. Thread-safe.
+ * while the password is known to be valid, and keeps that connection. If the server counts queries,
+ * the reader and the probes keep to a {@link QueryBudget}. Thread-safe.
  */
 final class CatalogAccount implements CatalogConnector {
   private static final int MAX_ACCOUNT_COUNT = 4096;

@@ -1,7 +1,5 @@
 package io.raceproof.agent.hook.jdbc;
 
-import java.sql.SQLSyntaxErrorException;
-import java.sql.Statement;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.sql.CatalogThread;
 import io.raceproof.agent.weave.Advice;
@@ -15,6 +13,8 @@ import java.net.UnknownHostException;
 import java.sql.Connection;
 import java.sql.Driver;
 import java.sql.SQLException;
+import java.sql.SQLSyntaxErrorException;
+import java.sql.Statement;
 import java.util.List;
 import java.util.Objects;
 import java.util.Properties;
@@ -92,8 +92,11 @@ final class DriverAdvice {
             account == null ? 0 : LoginTimeout.findMillis(url, properties),
             () -> {
               boolean transactionOpen = DriverInternals.hasLoginTransaction(connection);
-              SqlSession.Server knownServer = account == null ? null :
-                account.noteServiceLogin(new CatalogLogin(driver, text, properties), connection);
+              SqlSession.Server knownServer =
+                  account == null
+                      ? null
+                      : account.noteServiceLogin(
+                          new CatalogLogin(driver, text, properties), connection);
               try {
                 return new Session(connection, url, account, knownServer);
               } finally {
@@ -109,7 +112,8 @@ final class DriverAdvice {
   }
 
   /**
-   * Only MariaDB's driver can open a connection without autocommit. A plain ROLLBACK would obey the server's {@code completion_type}.
+   * Only MariaDB's driver can open a connection without autocommit. A plain ROLLBACK would obey the
+   * server's {@code completion_type}.
    */
   private static void endProbeTransaction(Connection connection) throws SQLException {
     if (!connection.getAutoCommit()) {

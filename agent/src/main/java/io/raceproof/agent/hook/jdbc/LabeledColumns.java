@@ -26,10 +26,15 @@ final class LabeledColumns {
 
   /** {@code names} and {@code filterNames} hold the names of each cell and of each filter value. */
   static List<Integer> listValueIndexes(List<Set<String>> names, List<Set<String>> filterNames) {
-    Set<String> mapNames = listMapNames(Stream.concat(names.stream(), filterNames.stream()).flatMap(Set::stream));
+    Set<String> mapNames =
+        listMapNames(Stream.concat(names.stream(), filterNames.stream()).flatMap(Set::stream));
     List<Integer> indexes =
         IntStream.range(0, names.size())
-            .filter(index -> names.get(index).stream().anyMatch(name -> SiblingNames.isValueField(name) || mapNames.contains(name)))
+            .filter(
+                index ->
+                    names.get(index).stream()
+                        .anyMatch(
+                            name -> SiblingNames.isValueField(name) || mapNames.contains(name)))
             .boxed()
             .toList();
     return indexes.isEmpty() && !mapNames.isEmpty() ? listRenamedValueIndexes(names) : indexes;
@@ -39,17 +44,23 @@ final class LabeledColumns {
   private static List<Integer> listRenamedValueIndexes(List<Set<String>> names) {
     List<Integer> dataIndexes =
         IntStream.range(0, names.size())
-            .filter(index -> names.get(index).stream().noneMatch(name -> isMapKey(name) || SqlKeys.isIdentifier(name)))
+            .filter(
+                index ->
+                    names.get(index).stream()
+                        .noneMatch(name -> isMapKey(name) || SqlKeys.isIdentifier(name)))
             .boxed()
             .toList();
     return dataIndexes.size() == 1
         ? dataIndexes
         : dataIndexes.stream()
-            .filter(index -> index > 0 && names.get(index - 1).stream().anyMatch(LabeledColumns::isMapKey))
+            .filter(
+                index ->
+                    index > 0 && names.get(index - 1).stream().anyMatch(LabeledColumns::isMapKey))
             .toList();
   }
 
   private static boolean isMapKey(String name) {
-    return name.regionMatches(true, name.length() - KEY_SUFFIX.length(), KEY_SUFFIX, 0, KEY_SUFFIX.length());
+    return name.regionMatches(
+        true, name.length() - KEY_SUFFIX.length(), KEY_SUFFIX, 0, KEY_SUFFIX.length());
   }
 }

@@ -26,7 +26,11 @@ final class ServerProbe {
     Map<String, String> settings =
         new TreeMap<>(postgresql ? Map.of() : Map.of("innodb_snapshot_isolation", "OFF"));
     IdentityProbe.listRows(connection, postgresql ? POSTGRESQL_QUERY : MYSQL_QUERY)
-        .forEach(row -> settings.put(row.getOrDefault("variable_name", "").replace("tx_", "transaction_"), row.getOrDefault("value", "")));
+        .forEach(
+            row ->
+                settings.put(
+                    row.getOrDefault("variable_name", "").replace("tx_", "transaction_"),
+                    row.getOrDefault("value", "")));
     String schema = requireNonNullElse(settings.remove("schema"), "");
     String product =
         postgresql

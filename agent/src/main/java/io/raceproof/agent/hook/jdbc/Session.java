@@ -53,9 +53,14 @@ final class Session {
   private @Nullable Transaction transaction;
 
   /**
-   * {@code connector} opens another connection like this one; null if constraints are not recorded. With {@code knownServer}, no query is sent.
+   * {@code connector} opens another connection like this one; null if constraints are not recorded.
+   * With {@code knownServer}, no query is sent.
    */
-  Session(Connection connection, JdbcUrl url, @Nullable CatalogConnector connector, SqlSession.@Nullable Server knownServer)
+  Session(
+      Connection connection,
+      JdbcUrl url,
+      @Nullable CatalogConnector connector,
+      SqlSession.@Nullable Server knownServer)
       throws SQLException, UnknownHostException {
     Templates.preloadParser();
     connectionReference = new WeakReference<>(connection);

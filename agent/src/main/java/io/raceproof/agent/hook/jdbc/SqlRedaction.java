@@ -71,7 +71,8 @@ final class SqlRedaction {
     for (int end : listRowEnds(execution.model(), values.size())) {
       List<Set<String>> rowNames = names.subList(redacted.size(), end);
       List<SqlValue> row = values.subList(redacted.size(), end);
-      redacted.addAll(redactRow(row, rowNames, LabeledColumns.listValueIndexes(rowNames, List.of()), Set.of()));
+      redacted.addAll(
+          redactRow(row, rowNames, LabeledColumns.listValueIndexes(rowNames, List.of()), Set.of()));
     }
     return new SqlStatement(execution.statement().template(), redacted);
   }
@@ -148,7 +149,8 @@ final class SqlRedaction {
   }
 
   private ColumnLineage createLineage(SqlStatement statement) {
-    Set<String> mapNames = LabeledColumns.listMapNames(WORD_SEPARATOR.splitAsStream(statement.template()));
+    Set<String> mapNames =
+        LabeledColumns.listMapNames(WORD_SEPARATOR.splitAsStream(statement.template()));
     return new ColumnLineage(statement, name -> isRelevantName(name) || mapNames.contains(name));
   }
 
@@ -202,10 +204,7 @@ final class SqlRedaction {
       }
       columnNames.add(labels.get(index));
       if (indirect || !modeled || hasCompositeCell(execution, index)) {
-        lineage =
-            lineage != null
-                ? lineage
-                : createLineage(execution.statement());
+        lineage = lineage != null ? lineage : createLineage(execution.statement());
         columnNames.addAll(lineage.findOutputSources(labels, index));
       }
       names.add(columnNames);

@@ -1,6 +1,5 @@
 package io.raceproof.agent.hook.kafka;
 
-import org.apache.kafka.common.errors.InterruptException;
 import io.raceproof.agent.context.Activation;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.context.Backend;
@@ -26,6 +25,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.SerializationException;
 import org.jspecify.annotations.Nullable;
 
@@ -117,9 +117,12 @@ final class SandboxConsumer {
       addPartitions(topics.stream().map(topic -> new TopicPartition(topic, 0)));
       return ConsumerRecords.empty();
     }
-    Set<String> pausedTopics = pausedPartitions.stream().map(TopicPartition::topic).collect(Collectors.toSet());
+    Set<String> pausedTopics =
+        pausedPartitions.stream().map(TopicPartition::topic).collect(Collectors.toSet());
     if (!pausedTopics.isEmpty()
-        && positions.keySet().stream().map(TopicPartition::topic).allMatch(pausedTopics::contains)) {
+        && positions.keySet().stream()
+            .map(TopicPartition::topic)
+            .allMatch(pausedTopics::contains)) {
       awaitNextStep();
       return ConsumerRecords.empty();
     }
@@ -154,7 +157,8 @@ final class SandboxConsumer {
   }
 
   /**
-   * A paused consumer keeps its partitions, and must get to its {@code resume}. The host ends a consumer's sleep after each step.
+   * A paused consumer keeps its partitions, and must get to its {@code resume}. The host ends a
+   * consumer's sleep after each step.
    */
   private static void awaitNextStep() {
     try {

@@ -49,10 +49,14 @@ final class SandboxConsumerAdvice {
   }
 
   /** The other protocol has a background thread, which spins without a broker. */
-  @Before(type = "org.apache.kafka.clients.consumer.internals.ConsumerDelegateCreator",
-    method = "create(Lorg/apache/kafka/clients/consumer/ConsumerConfig;", optional = true, replaceArgument = 0)
+  @Before(
+      type = "org.apache.kafka.clients.consumer.internals.ConsumerDelegateCreator",
+      method = "create(Lorg/apache/kafka/clients/consumer/ConsumerConfig;",
+      optional = true,
+      replaceArgument = 0)
   static ConsumerConfig selectClassicProtocol(@Argument(0) ConsumerConfig config) {
-    if (!AgentRuntime.getBackend().isReplay() || !"consumer".equalsIgnoreCase(config.getString("group.protocol"))) {
+    if (!AgentRuntime.getBackend().isReplay()
+        || !"consumer".equalsIgnoreCase(config.getString("group.protocol"))) {
       return config;
     }
     Map<String, Object> settings = new HashMap<>(config.originals());

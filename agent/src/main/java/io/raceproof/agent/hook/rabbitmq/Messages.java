@@ -1,11 +1,11 @@
 package io.raceproof.agent.hook.rabbitmq;
 
-import io.raceproof.agent.redact.SiblingNames;
 import com.rabbitmq.client.AMQP;
 import com.rabbitmq.client.LongString;
 import com.rabbitmq.client.impl.AMQImpl;
 import io.raceproof.agent.context.MessageBodies;
 import io.raceproof.agent.redact.Redactor;
+import io.raceproof.agent.redact.SiblingNames;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.stores.rabbitmq.model.RabbitMessage;
 import java.io.ByteArrayInputStream;
@@ -83,7 +83,10 @@ final class Messages {
     return value == null ? null : redactor.redactText(value);
   }
 
-  /** A field whose name says nothing of its own has that of a label beside it, or else of its table, {@code tableName}. */
+  /**
+   * A field whose name says nothing of its own has that of a label beside it, or else of its table,
+   * {@code tableName}.
+   */
   private static Map<String, Object> redactTable(
       String tableName, Map<?, ?> table, Redactor redactor) {
     Map<String, Object> redacted = new LinkedHashMap<>();
@@ -94,7 +97,8 @@ final class Messages {
           boolean inherits = redactor.isGenericField(name) && !tableName.isEmpty();
           String ownName = inherits ? tableName : name;
           boolean takesLabel = SiblingNames.isValueField(name) && !redactor.isSecretField(ownName);
-          redacted.put(name, redactField(label != null && takesLabel ? label : ownName, value, redactor));
+          redacted.put(
+              name, redactField(label != null && takesLabel ? label : ownName, value, redactor));
         });
     return redacted;
   }

@@ -17,13 +17,15 @@ import java.util.regex.Pattern;
  * @param replyFields the fields of each HGET or HMGET whose result the script returns
  * @param fieldIndexes the elements of {@code ARGV}, from 0, that it uses as a hash's field
  * @param constants the literals that such a script may return instead
- * @param readsFieldList whether it reads a hash, and passes {@code ARGV} to a loop or to {@code unpack}
+ * @param readsFieldList whether it reads a hash, and passes {@code ARGV} to a loop or to {@code
+ *     unpack}
  */
 record ScriptNames(
     List<ArgumentName> arguments,
     List<List<String>> replyFields,
     NavigableSet<Integer> fieldIndexes,
-    List<String> constants, boolean readsFieldList) {
+    List<String> constants,
+    boolean readsFieldList) {
   static final ScriptNames NONE =
       new ScriptNames(List.of(), List.of(), Collections.emptyNavigableSet(), List.of(), false);
 
@@ -82,7 +84,8 @@ record ScriptNames(
         fieldIndexes,
         replyFields.isEmpty() && fieldIndexes.isEmpty()
             ? List.of()
-            : CONSTANT.matcher(body).results().map(constant -> constant.group(1)).toList(), HASH_READ.matcher(body).find() && ARGUMENT_LIST.matcher(body).find());
+            : CONSTANT.matcher(body).results().map(constant -> constant.group(1)).toList(),
+        HASH_READ.matcher(body).find() && ARGUMENT_LIST.matcher(body).find());
   }
 
   /**

@@ -1,8 +1,5 @@
 package io.raceproof.agent.hook.socket;
 
-import javax.net.ssl.SSLSocket;
-import java.net.StandardSocketOptions;
-import java.io.IOException;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.weave.Advice.After;
 import io.raceproof.agent.weave.Advice.Before;
@@ -11,8 +8,11 @@ import io.raceproof.agent.weave.Advice.This;
 import io.raceproof.agent.weave.Advice.Thrown;
 import io.raceproof.emitter.Emitter;
 import java.io.Closeable;
+import java.io.IOException;
 import java.net.Socket;
+import java.net.StandardSocketOptions;
 import java.nio.channels.SocketChannel;
+import javax.net.ssl.SSLSocket;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -21,13 +21,17 @@ class LoginProbeTest {
 
   /** Every result set of the stub is empty. */
   private <T> T createStub(Class<T> type) {
-    return type.cast(Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {type}, (proxy, method, arguments) -> {
-      calls.add(method.getName() + (arguments == null ? "" : " " + arguments[0]));
-      Class<?> resultType = method.getReturnType();
-      if (resultType.isInterface()) {
-        return createStub(resultType);
-      }
-      return resultType == boolean.class ? false : null;
-    }));
+    return type.cast(
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {type},
+            (proxy, method, arguments) -> {
+              calls.add(method.getName() + (arguments == null ? "" : " " + arguments[0]));
+              Class<?> resultType = method.getReturnType();
+              if (resultType.isInterface()) {
+                return createStub(resultType);
+              }
+              return resultType == boolean.class ? false : null;
+            }));
   }
 }

@@ -1,6 +1,5 @@
 package io.raceproof.agent.hook.rabbitmq;
 
-import org.junit.jupiter.params.provider.Arguments;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rabbitmq.client.AMQP;
@@ -12,13 +11,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class MessagesTest {
   private static final String SECRET = "Xq7Lm2Vt";
 
   static Stream<Arguments> listHeaderValues() {
-    return Stream.of(Arguments.of("password", SECRET), Arguments.of("password", Map.of("value", SECRET)), Arguments.of("password", List.of(Map.of("new", SECRET))), Arguments.of("setting", Map.of("name", "password", "value", SECRET)));
+    return Stream.of(
+        Arguments.of("password", SECRET),
+        Arguments.of("password", Map.of("value", SECRET)),
+        Arguments.of("password", List.of(Map.of("new", SECRET))),
+        Arguments.of("setting", Map.of("name", "password", "value", SECRET)));
   }
 
   @ParameterizedTest

@@ -148,14 +148,19 @@ class KeyNamesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"return redis.call('hmget', KEYS[1], unpack(ARGV, 2))",
-    "local r = {} for i = 2, #ARGV do r[i - 1] = redis.call('hget', KEYS[1], ARGV[i]) end return r"})
+  @ValueSource(
+      strings = {
+        "return redis.call('hmget', KEYS[1], unpack(ARGV, 2))",
+        "local r = {} for i = 2, #ARGV do r[i - 1] = redis.call('hget', KEYS[1], ARGV[i]) end return r"
+      })
   void namesAReplyByAListOfFields(String body) {
     RedisCommand command = createCommand("EVAL", body, "1", "user:7", "60000", "password", "plan");
     Bytes plan = Bytes.ofUtf8("gold");
 
-    assertThat(redactFirstReply(command, RedisValue.ofTexts(List.of(Bytes.ofUtf8("hunter2"), plan))))
-        .isEqualTo(RedisValue.ofTexts(List.of(redactLastArgument("HSET user:7 password hunter2"), plan)));
+    assertThat(
+            redactFirstReply(command, RedisValue.ofTexts(List.of(Bytes.ofUtf8("hunter2"), plan))))
+        .isEqualTo(
+            RedisValue.ofTexts(List.of(redactLastArgument("HSET user:7 password hunter2"), plan)));
   }
 
   @ParameterizedTest

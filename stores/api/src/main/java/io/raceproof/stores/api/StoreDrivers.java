@@ -1,7 +1,7 @@
 package io.raceproof.stores.api;
 
-import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Resource;
@@ -32,7 +32,8 @@ public final class StoreDrivers {
   }
 
   /**
-   * Whether {@code live} repeats {@code recorded} among other commands. A cluster's client splits a batch by node in production, but the sandbox has one node.
+   * Whether {@code live} repeats {@code recorded} among other commands. A cluster's client splits a
+   * batch by node in production, but the sandbox has one node.
    */
   public static boolean isMergedBatch(Event live, Event recorded) {
     Protocol protocol = recorded.operation().protocol();
@@ -41,7 +42,9 @@ public final class StoreDrivers {
         && live.operation().protocol() == protocol
         && live.position().traceId() == recorded.position().traceId()
         && live.site().id() == recorded.site().id()
-        && findDriver(protocol).filter(driver -> driver.includesCommands(live, recorded)).isPresent();
+        && findDriver(protocol)
+            .filter(driver -> driver.includesCommands(live, recorded))
+            .isPresent();
   }
 
   public static boolean isBroadcast(Event delivery) {

@@ -63,7 +63,9 @@ class CatalogAccountIT {
   void readerUsesOnePercentOfTheHourlyQueries(int quota, int readCount) throws Exception {
     try (StoreSet stores = SqlFixture.createStores(directory)) {
       String url = LocalServers.startDatabase(stores, "mariadb");
-      administer(url, "GRANT ALL ON shop.* TO shop IDENTIFIED BY 'first' WITH MAX_QUERIES_PER_HOUR " + quota);
+      administer(
+          url,
+          "GRANT ALL ON shop.* TO shop IDENTIFIED BY 'first' WITH MAX_QUERIES_PER_HOUR " + quota);
       try (Connection pooled = DriverManager.getConnection(url, "shop", "first")) {
         CatalogAccount account = noteLogin(url, pooled);
         for (int index = 0; index < readCount; index++) {
