@@ -1,5 +1,6 @@
 package io.raceproof.agent.callsite;
 
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -8,7 +9,8 @@ public final class UninterruptibleCalls {
   private UninterruptibleCalls() {}
 
   public static <E> @Nullable E takeUninterruptibly(BlockingQueue<E> queue) {
-    return UninterruptibleCalls.<@Nullable E>deferInterruption(() -> QueueCalls.take(queue));
+    TimedWaitCalls.Wait<Optional<E>> take = () -> Optional.ofNullable(QueueCalls.take(queue));
+    return deferInterruption(take).orElse(null);
   }
 
   public static <E> void putUninterruptibly(BlockingQueue<E> queue, E element) {
@@ -19,7 +21,7 @@ public final class UninterruptibleCalls {
         });
   }
 
-  private static <T extends @Nullable Object> T deferInterruption(TimedWaitCalls.Wait<T> wait) {
+  private static <T> T deferInterruption(TimedWaitCalls.Wait<T> wait) {
     boolean interrupted = false;
     try {
       while (true) {
