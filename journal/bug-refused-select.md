@@ -5,5 +5,7 @@
 - **Cause.** The session applied `SELECT`, `AUTH` and `HELLO` when they were sent, and ignored their replies. `RESET` kept the database and the user.
 - **Fix.** An error reply undoes the setting, and `RESET` resets both. That alone left the finding `inconclusive`, because the sandbox's server has 256 databases and
   accepted the index. So the seed hints carry the refused index, and the sandbox refuses it too.
-- **Cost.** Commands that were pipelined behind a refused `SELECT` leave a gap.
-- **Test.** `RedisClientIT.identifiesTheDatabaseByAddress`, and the case `task_failedselect`.
+- **Second fix.** The clients' tester showed two more forms. A `SELECT` inside `MULTI` now gets its reply from `EXEC`, and `DISCARD` undoes it. A pipeline of refusals restores the last accepted database.
+- **Cost.** Commands that were pipelined behind a refused `SELECT` leave a gap. So does a transaction that contains a `SELECT`, whose replies were paired with the wrong commands before.
+- **Still open.** The sandbox learns the refused index only at its first run. A connection that selects it during start-up stays in that database, and the race is `inconclusive` (`open/startup-select`).
+- **Test.** `RedisClientIT.identifiesTheDatabaseByAddress`, and the group `tasks/refused-select`.

@@ -8,4 +8,5 @@
 - **Still open.** With the default compilers the heap was still 92 MiB larger, nearly all of it in the JVM's stack chunks. Their size depends on the compiler tier at the
   time of parking: 92 to 145 MiB without the agent, and 190 to 222 MiB with it. With `-Xint` they differ by 2 MiB. Forbidding inlining of all agent code closed the
   difference after a warm-up, but forbidding it only for the thread hooks did not.
+- **Failed attempt.** Forbidding inlining of all agent code in the case itself, on a saturated machine. One run passed, and another added 63 MiB against 105 MiB with inlining.
 - **Test.** The case `virtual-thread-state`. The case `virtual-threads` is expected to fail.

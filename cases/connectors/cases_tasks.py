@@ -53,6 +53,10 @@ add_redis_case("task_permit", True, build_async("String permit = PERMITS.take();
 add_redis_case("task_reply", True, build_async('BlockingQueue<String> reply = new ArrayBlockingQueue<>(1); EXECUTOR.execute(() -> reply.add(j.get(key)));' + build_redis_deposit(read="reply.take()")),
                members=EXECUTOR, strict=True, control="task_plain")
 add_redis_case("task_failedselect", True, build_redis_deposit(), build_redis_deposit(before="try { j.select(20); } catch (RuntimeException outOfRange) {}"), strict=True, control="task_plain")
+for name, commands in [("multi", 'var t = j.multi(); t.sendCommand(Protocol.Command.SELECT, "20"); t.exec();'), ("discard", 'var t = j.multi(); t.sendCommand(Protocol.Command.SELECT, "3"); t.discard();'),
+                       ("twice", 'var p = j.pipelined(); p.sendCommand(Protocol.Command.SELECT, "20"); p.sendCommand(Protocol.Command.SELECT, "21"); p.sync();')]:
+    add_redis_case("task_select_" + name, True, build_redis_deposit(), build_redis_deposit(before=commands), strict=True, control="task_plain")
+    add_redis_case("alone_startup_select_" + name, True, build_redis_deposit(), start=f'if (Service.NAME.equals("beta")) try (Jedis j = pool.getResource()) {{ {commands} }}', strict=True, control="task_plain")
 add_redis_case("task_rename", True, build_redis_deposit(write='String temporary = "@:tmp:" + UUID.randomUUID(); j.set(temporary, "" + balance); j.rename(temporary, key);'), strict=True, control="task_plain")
 add_redis_case("task_unwatch", True, build_redis_deposit(write='j.watch(key); Transaction t = j.multi(); t.set(key, "" + balance); if (t.exec() == null) throw new Refusal();'), strict=True, control="task_plain")
 

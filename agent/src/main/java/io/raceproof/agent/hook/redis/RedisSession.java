@@ -19,6 +19,8 @@ import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +46,17 @@ public final class RedisSession {
 
   private boolean sendsKeylessCommands;
   private long commandCount;
+  private long multiCommandIndex;
+  private long selectCommandIndex;
+  private long requestCommandIndex;
+
+  /** The SELECT commands of the open transaction, by the index of their reply. */
+  private final SortedMap<Integer, SettingCall> queuedSelects = new TreeMap<>();
+
+  /** The latest SELECT that was undone, and the database that stayed selected. */
+  private long undoneCommandIndex;
+
+  private int restoredDatabase;
 
   public synchronized void setAddress(@Nullable SocketAddress address) {
     if (address instanceof InetSocketAddress inet) {
@@ -140,7 +153,14 @@ public final class RedisSession {
       if (SETTING_COMMANDS.contains(command.name())) {
         return beginSetting(command);
       }
+      if (command.name().equals("MULTI") && queuedCommands == null) {
+        multiCommandIndex = commandCount;
+      }
       request = applyCommand(command);
+      if (queuedCommands == null && !queuedSelects.isEmpty()) {
+        return endSelectingTransaction(command, request);
+      }
+      requestCommandIndex = request == null ? requestCommandIndex : commandCount;
       target = endpoint;
       probeRoute = findRoute();
     }
@@ -160,29 +180,66 @@ public final class RedisSession {
   }
 
   /** Applies {@code command} at once, since pipelined commands may follow before its reply. */
-  private RedisCall beginSetting(RedisCommand command) {
+  private @Nullable RedisCall beginSetting(RedisCommand command) {
     int previousDatabase = database;
     List<Bytes> previousCredentials = credentials;
     long commandIndex = commandCount;
     var unused = applyCommand(command);
     int assumedDatabase = database;
     List<Bytes> assumedCredentials = credentials;
-    return new SettingCall(
-        message -> {
-          synchronized (this) {
-            if (message.contains("out of range") || message.contains("cluster mode")) {
-              refusedDatabase = Math.max(0, assumedDatabase);
-            }
-            if (assumedDatabase != previousDatabase && commandCount > commandIndex) {
-              // The commands since then were recorded for another database.
-              AgentRuntime.getBackend().reportLoss(Gap.Cause.HOOK_FAILURE);
-            }
-            // A later command may have replaced either value.
-            credentials =
-                credentials.equals(assumedCredentials) ? previousCredentials : credentials;
-            selectDatabase(database == assumedDatabase ? previousDatabase : database);
-          }
-        });
+    long previousSelectIndex = selectCommandIndex;
+    boolean selects = command.name().equals("SELECT");
+    selectCommandIndex = selects ? commandIndex : selectCommandIndex;
+    SettingCall call =
+        new SettingCall(
+            message -> {
+              synchronized (this) {
+                if ((message.contains("out of range") || message.contains("cluster mode"))
+                    && assumedDatabase > 0
+                    && (refusedDatabase == 0 || assumedDatabase < refusedDatabase)) {
+                  refusedDatabase = assumedDatabase;
+                }
+                if (assumedDatabase != previousDatabase && requestCommandIndex > commandIndex) {
+                  // The commands since then were recorded for another database.
+                  AgentRuntime.getBackend().reportLoss(Gap.Cause.HOOK_FAILURE);
+                }
+                // A later command may have replaced either value.
+                credentials =
+                    credentials.equals(assumedCredentials) ? previousCredentials : credentials;
+                if (selects) {
+                  if (previousSelectIndex == 0 || previousSelectIndex != undoneCommandIndex) {
+                    restoredDatabase = previousDatabase;
+                  }
+                  undoneCommandIndex = commandIndex;
+                  selectDatabase(selectCommandIndex == commandIndex ? restoredDatabase : database);
+                } else {
+                  selectDatabase(database == assumedDatabase ? previousDatabase : database);
+                }
+              }
+            });
+    if (queuedCommands == null) {
+      queuedSelects.clear();
+    } else if (selects) {
+      queuedSelects.put((int) (commandIndex - multiCommandIndex - 1), call);
+      return null;
+    }
+    return call;
+  }
+
+  /** An event has one database, so a {@code transaction} that contains a SELECT leaves a gap. */
+  private @Nullable RedisCall endSelectingTransaction(
+      RedisCommand command, @Nullable RedisRequest transaction) {
+    RedisCall call = new QueuedSettingsCall(new TreeMap<>(queuedSelects));
+    queuedSelects.clear();
+    if (command.name().equals("DISCARD")) {
+      call.completeCall(RedisValue.Nil.INSTANCE);
+      return null;
+    }
+    if (transaction != null && !transaction.commands().isEmpty()) {
+      AgentRuntime.getBackend().countUnwatched("redis", "transaction that contains SELECT");
+      AgentRuntime.getBackend().reportLoss(Gap.Cause.HOOK_FAILURE);
+    }
+    return call;
   }
 
   /** Returns the request that {@code command} makes the server execute, if any. */
@@ -206,6 +263,7 @@ public final class RedisSession {
         unwatchKeys();
         if (name.equals("RESET")) {
           credentials = List.of();
+          selectCommandIndex = 0;
           selectDatabase(0);
         }
         return transaction;
