@@ -53,7 +53,7 @@ final class Reservations {
       Witness witness = offer.witness();
       return new Key(
           witness.signature(),
-          offer.complete() ? witness.classId() : 0,
+          witness.classId(),
           witness.anomaly(),
           offer.complete());
     }

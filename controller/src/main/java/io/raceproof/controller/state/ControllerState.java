@@ -200,6 +200,7 @@ public final class ControllerState implements ReplicatedState {
       getReports().findReport(set.reportId()).ifPresent(report -> report.setLinesHash(set));
     } else if (command instanceof StateCommand.UpgradeFormat) {
       upgraded = true;
+      getSignatures().listHistories().forEach(SignatureHistory::upgradeFormat);
       getReports().listReports().forEach(Report::countEarlierAnnouncement);
     } else {
       throw new IllegalStateException("no transition for " + command.getClass());

@@ -81,7 +81,7 @@ final class LostBlobTransition {
                       job.witness(),
                       history.getIdentity().conflict(),
                       LOST_CANDIDATE_REASON,
-                      update.at()));
+                      update.at()), state.isUpgraded());
             });
   }
 }

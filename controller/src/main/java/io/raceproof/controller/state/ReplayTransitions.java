@@ -46,7 +46,7 @@ final class ReplayTransitions {
     if (deletions.precedesDeletion(command.witness())) {
       return;
     }
-    signatures.touchSignature(command.witness(), command.conflict()).markIncomplete(command);
+    signatures.touchSignature(command.witness(), command.conflict()).markIncomplete(command, upgraded);
     signatures.evictSignatures(jobs);
   }
 

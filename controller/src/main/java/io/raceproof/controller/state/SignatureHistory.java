@@ -41,7 +41,10 @@ public final class SignatureHistory {
    */
   private String inconclusiveReason = "";
 
+  /** Version 2's only mark, which {@link #upgradeFormat} moves to {@link #incompleteClasses}. */
   private StateCommand.@Nullable MarkIncomplete incomplete;
+
+  private final IncompleteClasses incompleteClasses = new IncompleteClasses();
   private @Nullable String reportId;
 
   /** {@code inherited} means that replays of an earlier build refuted the same sites. */
@@ -90,9 +93,11 @@ public final class SignatureHistory {
   /** Returns the sites of the conflicting accesses, as far as any candidate's traces held them. */
   public List<Site> listSites() {
     List<Site> sites = identity.conflict().sites();
-    return incomplete != null && incomplete.conflict().sites().size() > sites.size()
-        ? incomplete.conflict().sites()
-        : sites;
+    return listIncompleteMarks().stream()
+        .map(mark -> mark.conflict().sites())
+        .filter(markSites -> markSites.size() > sites.size())
+        .findFirst()
+        .orElse(sites);
   }
 
   public List<KeptCandidate> listKeptCandidates() {
@@ -140,10 +145,17 @@ public final class SignatureHistory {
   /** Whether the incomplete {@code witness} would add to what the finding shows. */
   public boolean shouldShowIncomplete(Witness witness, Instant now) {
     return getClassHistory(witness).replayCount() == 0
-        && (incomplete == null
-            || witness.anomaly().compareTo(incomplete.witness().anomaly()) < 0
-            || (witness.endMicros() > incomplete.witness().endMicros()
-                && now.isAfter(incomplete.at().plus(INCOMPLETE_REFRESH_INTERVAL))));
+        && listIncompleteMarks().stream()
+            .allMatch(
+                mark ->
+                    witness.anomaly().compareTo(mark.witness().anomaly()) < 0
+                        || (witness.endMicros() > mark.witness().endMicros()
+                            && now.isAfter(mark.at().plus(INCOMPLETE_REFRESH_INTERVAL))));
+  }
+
+  /** Whether version 3 has neither a replay nor an incomplete mark of the witness's class. */
+  public boolean isUnknownClass(Witness witness) {
+    return getClassHistory(witness).replayCount() == 0 && !incompleteClasses.containsClass(witness);
   }
 
   /** Returns the finding of a signature without a report. {@code jobs} are its queued jobs. */
@@ -153,6 +165,7 @@ public final class SignatureHistory {
     ConflictSummary conflict = identity.conflict();
     Optional<KeptCandidate> undecided = kept.findFirst(FindingState.INCONCLUSIVE);
     Optional<KeptCandidate> benign = kept.findFirst(FindingState.BENIGN);
+    List<StateCommand.MarkIncomplete> marks = listIncompleteMarks();
     if (jobs.stream()
         .anyMatch(
             job ->
@@ -165,10 +178,10 @@ public final class SignatureHistory {
     } else if (classes.stream().anyMatch(ClassHistory::inconclusive)) {
       state = FindingState.INCONCLUSIVE;
       reason = inconclusiveReason;
-    } else if (incomplete != null) {
+    } else if (!marks.isEmpty()) {
       state = FindingState.INCOMPLETE;
-      reason = incomplete.reason();
-      conflict = incomplete.conflict();
+      reason = marks.get(0).reason();
+      conflict = marks.get(0).conflict();
     } else if (hasOverflowClass()) {
       state = FindingState.INCOMPLETE;
       reason =
@@ -202,6 +215,7 @@ public final class SignatureHistory {
   boolean isRefuted() {
     return reportId == null
         && !classes.isEmpty()
+        && incompleteClasses.listMarks().isEmpty()
         && kept.findFirst(FindingState.INCONCLUSIVE).isEmpty()
         && classes.stream().noneMatch(ClassHistory::inconclusive);
   }
@@ -216,15 +230,24 @@ public final class SignatureHistory {
     classes.remove(getClassHistory(job.witness()));
   }
 
-  void markIncomplete(StateCommand.MarkIncomplete mark) {
-    // A candidate whose traces are gone says less than the one that is stored.
-    if (incomplete == null || !mark.conflict().resources().isEmpty()) {
+  void upgradeFormat() {
+    if (incomplete != null) {
+      incompleteClasses.addMark(incomplete);
+      incomplete = null;
+    }
+  }
+
+  void markIncomplete(StateCommand.MarkIncomplete mark, boolean upgraded) {
+    if (upgraded) {
+      incompleteClasses.addMark(mark);
+    } else if (incomplete == null || !mark.conflict().resources().isEmpty()) {
       incomplete = mark;
     }
   }
 
-  /** A complete witness of the same class replaces the incomplete one. */
+  /** Records that {@code witness} is complete, which in version 2 clears its whole class. */
   void clearIncomplete(Witness witness) {
+    incompleteClasses.removeOccurrence(witness);
     if (incomplete != null
         && (incomplete.witness().isUnpaired()
             || WitnessClass.of(incomplete.witness()).equals(WitnessClass.of(witness)))) {
@@ -237,6 +260,7 @@ public final class SignatureHistory {
     ClassHistory history = getClassHistory(job.witness());
     classes.remove(history);
     classes.add(history.withReplay(command.at().toEpochMilli(), /* undecided= */ false));
+    incompleteClasses.removeTestedClass(job.witness());
     kept.retainProof(command.proof().diagnosis().severity() == Severity.LOW ? shownWitness : null);
     if (command.inputs() != null && command.proof().diagnosis().severity() == Severity.LOW) {
       kept.addCandidate(
@@ -279,6 +303,9 @@ public final class SignatureHistory {
             ? history.withOrderedVerdict(atMillis)
             : history.withReplay(
                 atMillis, inputs == null && verdict instanceof Verdict.Inconclusive));
+    if (!getClassHistory(job.witness()).isUntested()) {
+      incompleteClasses.removeTestedClass(job.witness());
+    }
     if (verdict instanceof Verdict.Ordered) {
       kept.removeWitness(job.witness());
     } else if (verdict instanceof Verdict.Refuted) {
@@ -308,6 +335,10 @@ public final class SignatureHistory {
     reportId = report.getId();
     report.addOccurrences(occurrenceCount, identity.firstSeenAt());
     occurrenceCount = 0;
+  }
+
+  private List<StateCommand.MarkIncomplete> listIncompleteMarks() {
+    return incomplete == null ? incompleteClasses.listMarks() : List.of(incomplete);
   }
 
   private boolean hasOverflowClass() {
