@@ -44,6 +44,7 @@ final class CandidateAssembler {
     Job(CandidateAssembly assembly, long acceptedMicros) {
       this.assembly = assembly;
       this.acceptedMicros = acceptedMicros;
+      this.nextLookupMicros = acceptedMicros;
       this.earliestMicros = assembly.getEarliestMicros();
     }
   }

@@ -2,9 +2,11 @@ package io.raceproof.collector.candidate;
 
 import io.raceproof.analysis.window.WindowView;
 import io.raceproof.collector.CollectorSettings;
+import io.raceproof.collector.candidate.OfferSelector.DueOffer;
 import io.raceproof.collector.lookup.LookupClient;
 import io.raceproof.collector.platform.Platform;
 import io.raceproof.collector.platform.Worker;
+import io.raceproof.protocol.cluster.OfferBacklog;
 import io.raceproof.protocol.cluster.OfferDecision;
 import io.raceproof.protocol.cluster.WitnessOffer;
 import io.raceproof.protocol.witness.Anomaly;
@@ -13,7 +15,6 @@ import io.raceproof.protocol.witness.MissingEvidence.Cause;
 import io.raceproof.protocol.witness.Signature;
 import io.raceproof.protocol.witness.Witness;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +62,8 @@ public final class CandidatePipeline {
   private final Map<QueueKey, WitnessQueue> queues = new LinkedHashMap<>();
   private final DelayedWitnesses delayed =
       new DelayedWitnesses((witness, count) -> getQueue(witness).addWitness(witness, count));
+  private final OfferSelector selector = new OfferSelector();
+  private boolean hasOverdueOffer;
   private boolean offering;
   private long nextJudgementMicros;
   private long nextRepeatMicros;
@@ -107,6 +110,12 @@ public final class CandidatePipeline {
     long now = getNowMicros();
     queues.values().forEach(queue -> queue.removeWitnessesBefore(micros, now));
     queues.values().removeIf(queue -> queue.isEmpty() && queue.isDue(now));
+    hasOverdueOffer = queues.values().stream().anyMatch(queue -> queue.isOverdue(now));
+  }
+
+  /** Returns the backlog as of the last offers and the last eviction. */
+  public OfferBacklog getOfferBacklog() {
+    return new OfferBacklog(selector.getUnofferedClassCount(), hasOverdueOffer);
   }
 
   /**
@@ -129,27 +138,21 @@ public final class CandidatePipeline {
                 - TimeUnit.MICROSECONDS.convert(
                     settings.horizon().plus(settings.windowDeadline())));
 
-    List<WitnessOffer> dueOffers = new ArrayList<>();
+    List<DueOffer> dueOffers = new ArrayList<>();
     queues.forEach(
         (key, queue) -> {
           if (queue.isDue(now)) {
 
             queue.removeRetentionArtifacts(
                 judge, witness -> witness.endMicros() < edgeMicros && !hasLateAccess.test(witness));
-            Optional.ofNullable(queue.findOffer(judge, now)).ifPresent(dueOffers::add);
+            Optional.ofNullable(queue.findOffer(judge, now))
+                .ifPresent(offer -> dueOffers.add(new DueOffer(queue, offer)));
           }
         });
     nextJudgementMicros =
         getNowMicros() + Math.min(MAX_PAUSE_MICROS, PAUSE_FACTOR * (getNowMicros() - now));
     List<WitnessOffer> offers =
-        dueOffers.stream()
-            // A class pins the log until its first offer, so repeated offers must not displace it.
-            .sorted(
-                Comparator.comparing((WitnessOffer offer) -> !getQueue(offer.witness()).isPinned())
-                    .thenComparing(offer -> offer.witness().anomaly())
-                    .thenComparingLong(offer -> getQueue(offer.witness()).getNextOfferMicros()))
-            .limit(capacity)
-            .toList();
+        selector.selectOffers(dueOffers, capacity).stream().map(DueOffer::offer).toList();
     if (offers.isEmpty()
         || (now < nextRepeatMicros
             && offers.size() < capacity

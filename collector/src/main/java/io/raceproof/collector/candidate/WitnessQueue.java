@@ -37,6 +37,9 @@ final class WitnessQueue {
    */
   private static final long MIN_OFFER_MICROS = 60_000_000;
 
+  /** Well below the delay after which the controller counts a deferred class as shed. */
+  private static final long OVERDUE_MICROS = 5_000_000;
+
   private final List<Witness> witnesses = new ArrayList<>();
 
   /** The keys of the last accepted witnesses, oldest first. Other keys are offered before them. */
@@ -104,6 +107,23 @@ final class WitnessQueue {
    */
   boolean isPinned() {
     return firstOfferMicros == Long.MAX_VALUE;
+  }
+
+  /** A class that the controller has retained is pinned too, but also untested. */
+  boolean isUnoffered() {
+    return isPinned() && untestedWitness == null;
+  }
+
+  /** Whether the class may have no complete candidate yet. */
+  boolean isUndecided() {
+    return isPinned() || untestedWitness != null || !retries.isEmpty();
+  }
+
+  /** Whether the controller has deferred this untested class and still lacks its next offer. */
+  boolean isOverdue(long monotonicMicros) {
+    return untestedWitness != null
+        && !isEmpty()
+        && monotonicMicros - Math.max(nextOfferMicros, nextIncompleteOfferMicros) > OVERDUE_MICROS;
   }
 
   /** Whether the first offer is recent or still to come. */

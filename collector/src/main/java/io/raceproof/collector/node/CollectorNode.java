@@ -355,7 +355,8 @@ public final class CollectorNode {
   private CollectorHealth getHealth() {
     return new CollectorHealth(
         settings.copyCount() > 1 ? peers.getMonitor().getSlowPeerDelayMillis() : Map.of(),
-        probation.getPassedMillis());
+        probation.getPassedMillis(),
+        candidates.getOfferBacklog());
   }
 
   private CollectorStatus getStatus() {

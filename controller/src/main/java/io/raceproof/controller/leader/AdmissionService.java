@@ -132,7 +132,7 @@ final class AdmissionService implements CandidateSink {
       access.commitCommand(
           new StateCommand.MarkIncomplete(
               witness, candidate.conflict(), FULL_QUEUE_REASON, access.getTime()));
-      access.runLocked(state -> untested.markDeferred(witness, access.getTime()));
+      access.runLocked(state -> untested.markDropped(witness, access.getTime()));
     }
   }
 
@@ -173,7 +173,8 @@ final class AdmissionService implements CandidateSink {
     QueueCapacity capacity = QueueCapacity.measureQueue(state, /* slotCount= */ 0);
     return !capacity.isOverflowFull()
         || (!QueueCapacity.isExpiring(witness, access.getTime())
-            && capacity.canAdmit(priority, /* recent= */ true, /* reservationCount= */ 0));
+            && capacity.canAdmit(priority, /* recent= */ true, /* reservationCount= */ 0))
+        || capacity.canBypassBacklogs(state, witness);
   }
 
   private static boolean isUntested(ControllerState state, Witness witness) {
@@ -189,7 +190,7 @@ final class AdmissionService implements CandidateSink {
     access.runLocked(
         state -> {
           reservations.removeExpired(access.getTime());
-          untested.shedExpired(access.getTime());
+          untested.shedExpired(state.getMembership().getMap(), access.getTime());
         });
   }
 

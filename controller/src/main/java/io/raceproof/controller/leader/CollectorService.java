@@ -43,10 +43,12 @@ final class CollectorService implements CollectorRegistry {
   private final EjectionPolicy ejections = new EjectionPolicy();
   private final Semaphore ejectionPermit = new Semaphore(1);
   private final CoverageTracker coverage;
+  private final UntestedClasses untested;
   private final Map<Long, Instant> heartbeatTimes = new ConcurrentHashMap<>();
   private Instant lastExpiryCheckAt;
 
-  CollectorService(StateAccess access, CoverageTracker coverage) {
+  CollectorService(StateAccess access, CoverageTracker coverage, UntestedClasses untested) {
+    this.untested = untested;
     this.access = access;
     this.coverage = coverage;
     lastExpiryCheckAt = access.getTime();
@@ -79,6 +81,7 @@ final class CollectorService implements CollectorRegistry {
           if (heartbeat.status() != null) {
             coverage.recordStatus(member.incarnation(), heartbeat.status());
           }
+          untested.recordBacklog(member.incarnation(), heartbeat.health().offerBacklog());
           return createReply(state, heartbeat);
         });
   }

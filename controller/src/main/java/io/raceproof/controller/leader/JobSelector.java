@@ -5,6 +5,7 @@ import io.raceproof.controller.state.Job;
 import io.raceproof.controller.state.Priority;
 import io.raceproof.controller.state.SignatureHistory;
 import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.witness.Backlogs;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -23,12 +24,14 @@ import java.util.stream.Collectors;
  * Orders the waiting jobs. New anomalies always come first and resamples last. The priorities
  * between them share the sandboxes in fixed proportions, so that a backlog of one cannot starve
  * another. A job whose sites already have a report can only add detail to it, and gets a small
- * share.
+ * share. Every second lease skips the {@link Backlogs} of single keys and key patterns, whatever
+ * their priority.
  *
  * <p>Within a priority, the signature that has had the fewest replays comes first, then the pair of
  * endpoints that has had the fewest recently, then a job whose key has no backlog of its own, then
- * the job with the fewest cold services, then the oldest. In a backlog, every second lease takes
- * the class that appeared last instead; without an anomaly, that of an untested signature.
+ * the lowest {@link Backlogs#getRank}, then the job with the fewest cold services, then the oldest.
+ * In a backlog, every second lease takes the class that appeared last instead; without an anomaly,
+ * that of an untested signature.
  *
  * <p>While slow replays congest the slots, untested classes of the services and endpoints with the
  * lowest {@link SlotUsage.Cost} precede all costlier jobs, and small candidates precede old ones.
@@ -73,9 +76,14 @@ final class JobSelector {
   private final Map<Priority, Long> backlogLeaseCounts = new EnumMap<>(Priority.class);
   private int rotationIndex;
   private int bypassCount;
+  private boolean skipsBacklogs;
 
   private record RankedJob(
-      Job job, long replayCount, long endpointReplayCount, long coldServiceCount) {}
+      Job job,
+      long replayCount,
+      long endpointReplayCount,
+      int backlogRank,
+      long coldServiceCount) {}
 
   JobSelector(UntestedClasses untested, SlotUsage usage) {
     this.usage = usage;
@@ -154,7 +162,8 @@ final class JobSelector {
     if (leasedJobIds.size() * SLOTS_PER_DUPLICATE_JOB >= slotCount && slotCount > 0) {
       available.removeIf(job -> runningSites.contains(RecentReplays.SitePair.of(job)));
     }
-    List<Job> jobs = deferReportedJobs(state, available);
+    Backlogs backlogs = new Backlogs(available.stream().map(Job::witness).toList());
+    List<Job> jobs = deferBacklogs(backlogs, deferReportedJobs(state, available));
     Map<Priority, List<Job>> waiting =
         (congested ? deferCostlyJobs(state, jobs) : jobs)
             .stream().collect(Collectors.groupingBy(this::getEffectivePriority));
@@ -179,6 +188,7 @@ final class JobSelector {
                     (long) runningCounts.getOrDefault(job.groupId(), 0)
                         + countTestedClasses(state, job),
                     endpointReplayCounts.applyAsLong(RecentReplays.getEndpointPairId(state, job)),
+                    backlogs.getRank(job.witness()),
                     job.services().stream()
                         .filter(service -> !request.warmServices().contains(service))
                         .count()))
@@ -189,10 +199,23 @@ final class JobSelector {
                     ranked ->
                         jobCountsByKey.getOrDefault(ranked.job().witness().keyHash(), 0)
                             > KEY_BACKLOG_JOB_COUNT)
+                .thenComparingInt(RankedJob::backlogRank)
                 .thenComparingLong(RankedJob::coldServiceCount)
                 .thenComparingLong(ranked -> congested ? ranked.job().candidate().byteCount() : 0)
                 .thenComparingLong(ranked -> ranked.job().id()))
         .map(RankedJob::job);
+  }
+
+  /** Alternates between all {@code jobs} and those outside {@code backlogs}, if both kinds wait. */
+  private List<Job> deferBacklogs(Backlogs backlogs, List<Job> jobs) {
+    List<Job> others =
+        jobs.stream().filter(job -> !backlogs.containsWitness(job.witness())).toList();
+    if (others.size() == jobs.size()
+        || others.stream().allMatch(job -> job.priority() == Priority.RESAMPLE)) {
+      return jobs;
+    }
+    skipsBacklogs = !skipsBacklogs;
+    return skipsBacklogs ? others : jobs;
   }
 
   /** Removes the {@code jobs} that cost more than the cheapest untested class. */

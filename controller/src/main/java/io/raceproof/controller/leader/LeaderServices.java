@@ -44,8 +44,8 @@ public final class LeaderServices {
     access = new StateAccess(consensus, state, blobs, clock);
     nodes = new NodeService(access);
     coverage = new CoverageTracker(access);
-    collectors = new CollectorService(access, coverage);
     UntestedClasses untested = new UntestedClasses();
+    collectors = new CollectorService(access, coverage, untested);
     leases = new LeaseService(access, nodes, untested);
     admission = new AdmissionService(access, nodes, untested, new SuppressionFilter(configuration));
     reviewer = new ReportReviewer(access, nodes, coverage);

@@ -63,7 +63,8 @@ final class OfferPolicy {
     if (offer.complete()) {
       return decideReplay(state, history, reported, offer, capacity, now);
     }
-    if (state.getSignatures().findHistory(history.getId()).isEmpty()) {
+    if (state.getSignatures().findHistory(history.getId()).isEmpty()
+        || (state.isUpgraded() && history.isUnknownClass(witness))) {
       return reservations.tryReserve(offer, Quota.NEW_INCOMPLETE, now)
           ? ACCEPTED
           : markDeferred(witness, deferOffer(DEFERRED_MILLIS, now), /* retained= */ true, now);

@@ -3,6 +3,7 @@ package io.raceproof.controller.leader;
 import io.raceproof.controller.state.ControllerState;
 import io.raceproof.controller.state.Job;
 import io.raceproof.controller.state.Priority;
+import io.raceproof.protocol.witness.Backlogs;
 import io.raceproof.protocol.witness.Witness;
 import java.time.Instant;
 
@@ -59,6 +60,14 @@ record QueueCapacity(int usedCount, int totalCount, int repeatedAnomalyCount, in
 
   boolean isOverflowFull() {
     return totalCount >= MAX_TOTAL_COUNT;
+  }
+
+  /** Jobs in {@link Backlogs} extend the overflow for the witnesses outside them. */
+  boolean canBypassBacklogs(ControllerState state, Witness witness) {
+    Backlogs backlogs =
+        new Backlogs(state.getJobs().listJobs().stream().map(Job::witness).toList());
+    return !backlogs.containsWitness(witness)
+        && totalCount < MAX_TOTAL_COUNT + Math.min(MAX_JOB_COUNT, backlogs.getWitnessCount());
   }
 
   /** {@code recent} is whether the job's class appeared recently. */

@@ -7,13 +7,16 @@ import io.raceproof.protocol.witness.Witness;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -28,12 +31,15 @@ final class Reservations {
 
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
 
+  private static final List<Function<Witness, Long>> GROUP_ID_FUNCTIONS =
+      List.of(Witness::keyHash, witness -> witness.signature().patternId());
+
   /** A limit on the reservations of one {@link #EXCLUSIVE_PERIOD}. */
   enum Quota {
     /** Untested anomalous classes that appeared recently. A backlog cannot use this quota. */
     RECENT_ANOMALY(128),
     OTHER_REPLAY(64),
-    /** Incomplete witnesses of signatures that have no finding. */
+    /** Incomplete witnesses of classes that no finding shows. */
     NEW_INCOMPLETE(64),
     /**
      * Counts finished assemblies too, because overload makes every signature incomplete again and
@@ -51,11 +57,7 @@ final class Reservations {
   private record Key(Signature signature, long classId, Anomaly anomaly, boolean complete) {
     static Key of(WitnessOffer offer) {
       Witness witness = offer.witness();
-      return new Key(
-          witness.signature(),
-          witness.classId(),
-          witness.anomaly(),
-          offer.complete());
+      return new Key(witness.signature(), witness.classId(), witness.anomaly(), offer.complete());
     }
   }
 
@@ -78,7 +80,7 @@ final class Reservations {
   /** Returns false if {@code quota} is exhausted. */
   boolean tryReserve(WitnessOffer offer, Quota quota, Instant now) {
     Deque<Reservation> counted = getCounted(quota);
-    if (counted.size() >= quota.limit) {
+    if (counted.size() >= quota.limit && !canExceedLimit(offer.witness(), quota)) {
       return false;
     }
     Reservation reservation = new Reservation(offer.witness(), now);
@@ -112,6 +114,23 @@ final class Reservations {
 
   Set<Signature> listSignatures() {
     return reservations.keySet().stream().map(Key::signature).collect(Collectors.toSet());
+  }
+
+  /** While one key or pattern holds a quarter of {@code quota}, the others get a quarter more. */
+  private boolean canExceedLimit(Witness witness, Quota quota) {
+    Deque<Reservation> counted = getCounted(quota);
+    int quarter = quota.limit / 4;
+    return counted.size() < quota.limit + quarter
+        && GROUP_ID_FUNCTIONS.stream()
+            .anyMatch(
+                getGroupId -> {
+                  Map<Long, Long> counts =
+                      counted.stream()
+                          .map(Reservation::witness)
+                          .collect(Collectors.groupingBy(getGroupId, Collectors.counting()));
+                  return counts.getOrDefault(getGroupId.apply(witness), 0L) < quarter
+                      && Collections.max(counts.values()) >= quarter;
+                });
   }
 
   private Deque<Reservation> getCounted(Quota quota) {

@@ -1,10 +1,14 @@
 package io.raceproof.controller.leader;
 
+import io.raceproof.protocol.cluster.ClusterMap;
+import io.raceproof.protocol.cluster.OfferBacklog;
 import io.raceproof.protocol.witness.Witness;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * What one leader remembers of the classes that were offered without a verdict: when each appeared,
@@ -12,11 +16,16 @@ import java.util.Map;
  * Callers hold the state's lock.
  */
 final class UntestedClasses {
-  /** How late a collector's next offer may be before the class counts as shed. */
+  /** How late the next offer may be, without a backlog, before its class counts as shed. */
   private static final Duration OFFER_TIMEOUT = Duration.ofSeconds(20);
 
   private final FirstOfferTimes firstOfferTimes = new FirstOfferTimes();
   private final Map<ClassKey, Instant> retryTimes = new HashMap<>();
+
+  /** The keys of {@link #retryTimes} whose witnesses no collector holds. */
+  private final Set<ClassKey> droppedClasses = new HashSet<>();
+
+  private final Map<Long, OfferBacklog> backlogsByIncarnation = new HashMap<>();
   private long shedCount;
 
   /** Returns the time since the first offer of the witness's class. */
@@ -33,23 +42,46 @@ final class UntestedClasses {
     retryTimes.put(ClassKey.of(witness), retryAt);
   }
 
+  /** Records that the candidate of {@code witness} was refused. Its class may still recur. */
+  void markDropped(Witness witness, Instant now) {
+    markDeferred(witness, now);
+    droppedClasses.add(ClassKey.of(witness));
+  }
+
+  void recordBacklog(long incarnation, OfferBacklog backlog) {
+    backlogsByIncarnation.put(incarnation, backlog);
+  }
+
   void clearDeferred(Witness witness) {
+    droppedClasses.remove(ClassKey.of(witness));
     retryTimes.remove(ClassKey.of(witness));
   }
 
   /**
-   * Counts the deferred classes that no collector has offered again, because their witnesses
-   * expired.
+   * Counts the deferred classes that no collector has offered again. A collector of {@code map}
+   * that has a backlog may still hold any of them, except the dropped ones.
    */
-  void shedExpired(Instant now) {
+  void shedExpired(ClusterMap map, Instant now) {
+    backlogsByIncarnation
+        .keySet()
+        .removeIf(incarnation -> map.findCollector(incarnation).isEmpty());
+    boolean offersAreTimely =
+        backlogsByIncarnation.values().stream().allMatch(OfferBacklog.EMPTY::equals);
     int previousCount = retryTimes.size();
     Instant cutoff = now.minus(OFFER_TIMEOUT);
-    retryTimes.values().removeIf(cutoff::isAfter);
+    retryTimes
+        .entrySet()
+        .removeIf(
+            entry ->
+                cutoff.isAfter(entry.getValue())
+                    && (offersAreTimely || droppedClasses.contains(entry.getKey())));
+    droppedClasses.retainAll(retryTimes.keySet());
     shedCount += previousCount - retryTimes.size();
   }
 
   int getDeferredCount() {
-    return retryTimes.size();
+    return retryTimes.size()
+        + backlogsByIncarnation.values().stream().mapToInt(OfferBacklog::unofferedClassCount).sum();
   }
 
   long getShedCount() {

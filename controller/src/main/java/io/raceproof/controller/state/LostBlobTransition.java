@@ -81,7 +81,8 @@ final class LostBlobTransition {
                       job.witness(),
                       history.getIdentity().conflict(),
                       LOST_CANDIDATE_REASON,
-                      update.at()), state.isUpgraded());
+                      update.at()),
+                  state.isUpgraded());
             });
   }
 }

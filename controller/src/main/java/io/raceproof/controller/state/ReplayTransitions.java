@@ -46,7 +46,9 @@ final class ReplayTransitions {
     if (deletions.precedesDeletion(command.witness())) {
       return;
     }
-    signatures.touchSignature(command.witness(), command.conflict()).markIncomplete(command, upgraded);
+    signatures
+        .touchSignature(command.witness(), command.conflict())
+        .markIncomplete(command, upgraded);
     signatures.evictSignatures(jobs);
   }
 

@@ -7,9 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.raceproof.protocol.cluster.CandidateSink;
+import io.raceproof.protocol.cluster.CollectorHealth;
+import io.raceproof.protocol.cluster.CollectorHeartbeat;
+import io.raceproof.protocol.cluster.CollectorRegistry;
 import io.raceproof.protocol.cluster.FindingStore;
+import io.raceproof.protocol.cluster.Member;
+import io.raceproof.protocol.cluster.OfferBacklog;
 import io.raceproof.protocol.cluster.OfferDecision;
 import io.raceproof.protocol.cluster.PackedCandidate;
+import io.raceproof.protocol.cluster.Role;
 import io.raceproof.protocol.cluster.WitnessOffer;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.finding.FindingQuery;
@@ -20,6 +26,8 @@ import io.raceproof.protocol.witness.MissingEvidence;
 import io.raceproof.protocol.witness.Witness;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
@@ -111,6 +119,38 @@ class BacklogTest {
 
     leader.startTerm();
     assertThat(getQueue().shed()).isEqualTo(deferredCount - 1);
+  }
+
+  @Test
+  void classesBehindTheBacklogOfACollectorAreDeferredUntilItFails() throws IOException {
+    sink.offerWitnesses(offers);
+    Member collector = new Member("c", 1, Set.of(Role.COLLECTOR), "c", "http://c", "c:1");
+    for (int second = 0; second < 120; second++) {
+      leader
+          .getService(CollectorRegistry.class)
+          .sendHeartbeat(
+              new CollectorHeartbeat(
+                  collector,
+                  0,
+                  0,
+                  List.of(),
+                  List.of(),
+                  List.of(),
+                  List.of(),
+                  new CollectorHealth(
+                      Map.of(),
+                      0,
+                      second < 60 ? new OfferBacklog(0, true) : new OfferBacklog(7, false)),
+                  null));
+      leader.advanceSeconds(1);
+    }
+    assertThat(getQueue().shed()).isZero();
+    assertThat(getQueue().deferred()).isEqualTo(CLASS_COUNT - 128 + 7);
+
+    leader.advanceSeconds(30);
+
+    assertThat(getQueue().shed()).isEqualTo(CLASS_COUNT - 128);
+    assertThat(getQueue().deferred()).isZero();
   }
 
   @Test

@@ -435,7 +435,7 @@ class MembershipTest {
                 List.of(),
                 List.of(),
                 List.of(),
-                new CollectorHealth(Map.of(), 0),
+                CollectorHealth.NORMAL,
                 new CollectorStatus(
                     new CollectorStatus.Ingestion(1, 0, 0, 0, 0, 0, false, ""),
                     new CollectorStatus.Windows(0, 0, 0, List.of()),

@@ -1,13 +1,20 @@
 package io.raceproof.protocol.cluster;
 
 import java.util.Map;
+import java.util.Objects;
 
 /**
- * What a collector measures of its peers, or of itself while it is ejected.
+ * What a collector measures of its peers and of itself.
  *
  * @param slowPeerDelayMillis the round trip of each peer that is an outlier, by incarnation
  * @param probationMillis for how long an ejected collector has carried a member's traffic in time
+ * @param offerBacklog empty from a collector of an earlier release
  */
-public record CollectorHealth(Map<Long, Long> slowPeerDelayMillis, long probationMillis) {
-  public static final CollectorHealth NORMAL = new CollectorHealth(Map.of(), 0);
+public record CollectorHealth(
+    Map<Long, Long> slowPeerDelayMillis, long probationMillis, OfferBacklog offerBacklog) {
+  public static final CollectorHealth NORMAL = new CollectorHealth(Map.of(), 0, OfferBacklog.EMPTY);
+
+  public CollectorHealth {
+    offerBacklog = Objects.requireNonNullElse(offerBacklog, OfferBacklog.EMPTY);
+  }
 }

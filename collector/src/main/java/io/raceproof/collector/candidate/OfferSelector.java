@@ -1,0 +1,80 @@
+package io.raceproof.collector.candidate;
+
+import io.raceproof.protocol.cluster.WitnessOffer;
+import io.raceproof.protocol.witness.Backlogs;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * Selects the offers of one request. If they do not all fit, three orders take turns, so that none
+ * starves: first offers first, undecided classes by their {@link Backlogs#getRank}, and the decided
+ * classes outside those backlogs. Confined to the collector's thread.
+ */
+final class OfferSelector {
+  /** A class pins the log until its first offer, so repeated offers must not displace it. */
+  private static final Comparator<DueOffer> PINNED_FIRST =
+      Comparator.comparing((DueOffer due) -> !due.queue().isPinned())
+          .thenComparing(due -> due.offer().witness().anomaly())
+          .thenComparingLong(due -> due.queue().getNextOfferMicros());
+
+  record DueOffer(WitnessQueue queue, WitnessOffer offer) {}
+
+  private int orderIndex;
+  private int unofferedClassCount;
+
+  List<DueOffer> selectOffers(List<DueOffer> dueOffers, int capacity) {
+    List<DueOffer> sorted = dueOffers.stream().sorted(PINNED_FIRST).toList();
+    List<DueOffer> selected =
+        sorted.size() <= capacity ? sorted : interleaveOrders(sorted, capacity);
+    unofferedClassCount = countUnoffered(sorted) - countUnoffered(selected);
+    return selected;
+  }
+
+  /** Returns how many classes the last selection left without a first offer. */
+  int getUnofferedClassCount() {
+    return unofferedClassCount;
+  }
+
+  private List<DueOffer> interleaveOrders(List<DueOffer> sorted, int capacity) {
+    List<DueOffer> undecided = sorted.stream().filter(due -> due.queue().isUndecided()).toList();
+    Backlogs backlogs = new Backlogs(undecided.stream().map(due -> due.offer().witness()).toList());
+    List<Iterator<DueOffer>> orders =
+        List.of(
+            sorted.iterator(),
+            sortByRank(undecided, backlogs),
+            sorted.stream()
+                .filter(due -> !due.queue().isUndecided())
+                .filter(due -> !backlogs.containsWitness(due.offer().witness()))
+                .iterator());
+    Set<DueOffer> selected = new LinkedHashSet<>();
+    while (selected.size() < capacity) {
+      Iterator<DueOffer> order = orders.get(orderIndex);
+      orderIndex = (orderIndex + 1) % orders.size();
+      int previousSize = selected.size();
+      while (order.hasNext() && selected.size() == previousSize) {
+        selected.add(order.next());
+      }
+    }
+    return List.copyOf(selected);
+  }
+
+  private static int countUnoffered(List<DueOffer> offers) {
+    return (int) offers.stream().filter(due -> due.queue().isUnoffered()).count();
+  }
+
+  private static Iterator<DueOffer> sortByRank(List<DueOffer> offers, Backlogs backlogs) {
+    return offers.stream()
+        .collect(
+            Collectors.groupingBy(
+                due -> backlogs.getRank(due.offer().witness()), TreeMap::new, Collectors.toList()))
+        .values()
+        .stream()
+        .flatMap(List::stream)
+        .iterator();
+  }
+}
