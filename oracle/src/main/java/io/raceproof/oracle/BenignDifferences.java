@@ -176,8 +176,12 @@ final class BenignDifferences {
                             + Phrases.describeCell(cell)
                             + " keeps the change of only one",
                         Remedies.declareHarmless(comparison, cell))));
+    addStaleAnswerDoubt(comparison, limits.wins());
+  }
+
+  private void addStaleAnswerDoubt(Comparison comparison, DoubleWins wins) {
     if (doubts.isEmpty()) {
-      new LapsedLimits(limits.wins())
+      new LapsedLimits(wins)
           .findStaleCell()
           .ifPresent(
               cell ->
@@ -196,6 +200,8 @@ final class BenignDifferences {
     DoubleWins wins = new DoubleWins(comparison, Refusal.listEscaped(comparison));
     if (wins.isLimitedInTime() && wins.isAnswered()) {
       removeLimitState(comparison, new TimedLimits(wins));
+    } else if (wins.isAnswered() && wins.hasExpiringCheck()) {
+      addStaleAnswerDoubt(comparison, wins);
     }
     Observation nearest = comparison.findNearestReference();
     List<Cell> cells = comparison.listDifferences(nearest);
@@ -232,13 +238,18 @@ final class BenignDifferences {
     if (!doubts.isEmpty()) {
       return doubts.values().iterator().next();
     }
-    if (reasons.isEmpty()
+    // A harmless difference, as in a request counter, says nothing of a check on lasting data.
+    Optional<Cell> checked =
+        reasons.isEmpty() || !repairedKeys.isEmpty() ? Optional.empty() : wins.findLastingCheck();
+    if ((reasons.isEmpty() || checked.isPresent())
         && wins.isAnswered()
         && wins.areCompeting()
         && wins.refusals().size() == comparison.listFullRuns().size()) {
       return new Judgment.Undecided(
           "Two different requests both pass a check that refuses one of them in any serial order, and the stores do not show it",
-          Remedies.declareInvariant(comparison));
+          checked
+              .map(cell -> Remedies.declareHarmless(comparison, cell))
+              .orElseGet(() -> Remedies.declareInvariant(comparison)));
     }
     cells.stream()
         .findFirst()

@@ -116,8 +116,7 @@ record HiddenDifferences(Comparison raw, Prover prover) {
               .map(cell -> proveDifference(Violation.Kind.SHARED_ANSWER, cell, difference))
               .or(
                   () ->
-                      streamSharedCells()
-                          .findFirst()
+                      findAnswerSource()
                           .map(
                               cell ->
                                   judgeProvable(Violation.Kind.SHARED_ANSWER, cell, difference)));
@@ -125,6 +124,27 @@ record HiddenDifferences(Comparison raw, Prover prover) {
       }
     }
     return Optional.empty();
+  }
+
+  /** A declaration on a request counter says nothing of other data that was read stale. */
+  private Optional<Cell> findAnswerSource() {
+    Optional<Cell> first = streamSharedCells().findFirst();
+    return first
+        .filter(cell -> !isBookkeeping(cell))
+        .or(
+            () ->
+                streamSharedCells()
+                    .filter(
+                        cell ->
+                            !isBookkeeping(cell)
+                                && raw.getSuspect()
+                                    .streamAccesses(cell)
+                                    .anyMatch(
+                                        read ->
+                                            read.getType() == AccessType.READ
+                                                && raw.getGraph().isStale(read)))
+                    .findFirst())
+        .or(() -> first);
   }
 
   /** Finds the element of a collection that holds {@code value} and that the run has removed. */

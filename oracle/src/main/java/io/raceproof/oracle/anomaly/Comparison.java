@@ -87,6 +87,9 @@ public final class Comparison {
             left.add(cell);
             return !context.isBusiness(cell);
           }
+          if (own && isUnserializableWork(cell, writes)) {
+            left.add(cell);
+          }
           return own;
         });
     differences.put(reference, cells);
@@ -99,6 +102,21 @@ public final class Comparison {
    */
   public List<Cell> listLeftovers(Observation reference) {
     return List.copyOf(leftovers.getOrDefault(reference, List.of()));
+  }
+
+  /**
+   * Whether an actor that omits none of its work does more, and leaves a value that no serial order
+   * has. A later sweep may complete such work, so it proves no harm.
+   */
+  private boolean isUnserializableWork(Cell cell, List<StepAccess> writes) {
+    int actor = writes.get(0).getActor();
+    Behavior actual = suspect.getBehavior(actor);
+    return !actual.omitsActionOf(getSoloBehavior(actor))
+        && !isReadOnly(actor)
+        && (actual.isJob()
+            ? getInputs().belongsToEntity(cell) || writes.stream().noneMatch(StepAccess::isAddition)
+            : seed.getValue(cell) != null && writes.stream().noneMatch(StepAccess::isAddition))
+        && streamSerialRuns().noneMatch(run -> run.agreesOn(cell, suspect));
   }
 
   private boolean isLeftover(Cell cell, List<StepAccess> writes) {
@@ -314,7 +332,18 @@ public final class Comparison {
                     serial ->
                         serial.answer().equals(actual.answer())
                             && Acceptance.classifyBehavior(serial, alone) == Acceptance.ACCEPTED);
-    return answeredAsAccepted ? Acceptance.ACCEPTED : Acceptance.classifyBehavior(actual, alone);
+    // A job that does its own work, and more that no serial order gives it, is not refused.
+    boolean actsOnIntermediateState =
+        actual.isJob()
+            && !actual.omitsActionOf(alone)
+            && alone.listOmittedActions(actual).stream()
+                .anyMatch(
+                    action ->
+                        streamFullRuns()
+                            .noneMatch(run -> run.getBehavior(actor).actions().contains(action)));
+    return answeredAsAccepted || actsOnIntermediateState
+        ? Acceptance.ACCEPTED
+        : Acceptance.classifyBehavior(actual, alone);
   }
 
   /**

@@ -118,6 +118,20 @@ public record DoubleWins(Comparison comparison, List<Refusal> refusals) {
         && !isLasting(counter);
   }
 
+  /** Whether every key that decides the refusals expires in time, as a debounce flag does. */
+  public boolean hasExpiringCheck() {
+    List<Cell> checked = listCheckedCells();
+    return !checked.isEmpty() && checked.stream().allMatch(new Healing(comparison)::expiresInTime);
+  }
+
+  /** Finds a checked cell, unless the check lapses or reads data that expires or is bookkeeping. */
+  public Optional<Cell> findLastingCheck() {
+    List<Cell> checked = listCheckedCells();
+    return checked.stream().allMatch(this::isLasting) && !isLimitedInTime()
+        ? checked.stream().findFirst()
+        : Optional.empty();
+  }
+
   public boolean isAnswered() {
     return refusals.stream()
         .anyMatch(refusal -> refusal.isAnswered() && !comparison.isReadOnly(refusal.actor()));

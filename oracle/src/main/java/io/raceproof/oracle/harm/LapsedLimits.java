@@ -8,11 +8,13 @@ import io.raceproof.oracle.outcome.Behavior;
 import io.raceproof.oracle.outcome.Cell;
 import io.raceproof.oracle.outcome.CellEditor;
 import io.raceproof.oracle.outcome.Observation;
+import io.raceproof.oracle.outcome.Tokens;
 import io.raceproof.protocol.config.ResourceDeclaration;
 import io.raceproof.protocol.event.AccessType;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -69,17 +71,35 @@ public record LapsedLimits(DoubleWins wins) {
     if (changes.isEmpty()) {
       return true;
     }
-    List<String> changedPositions =
-        comparison
-            .getSuspect()
-            .getBehavior(refusal.actor())
-            .listAnswerDifferences(comparison.getSoloBehavior(refusal.actor()));
+
     return CellEditor.revertCells(refusal.before(), comparison.getSeed(), changes)
         .flatMap(edits -> observeAfterLapse(refusal, edits))
         .flatMap(
-            control -> observeAfterLapse(refusal, List.of()).map(control::listAnswerDifferences))
-        .filter(changedPositions::containsAll)
-        .isPresent();
+            control ->
+                observeAfterLapse(refusal, List.of())
+                    .map(changed -> reflectsChanges(refusal.actor(), control, changed)))
+        .orElse(false);
+  }
+
+  /** One position may hold both a receipt number, which changes anyway, and a stale amount. */
+  private boolean reflectsChanges(int actor, Behavior control, Behavior changed) {
+    Behavior actual = wins.comparison().getSuspect().getBehavior(actor);
+    Behavior alone = wins.comparison().getSoloBehavior(actor);
+    List<String> positions = control.listAnswerDifferences(changed);
+    return actual.listAnswerDifferences(alone).containsAll(positions)
+        && positions.stream()
+            .allMatch(
+                name ->
+                    collectWords(control, name).stream()
+                        .noneMatch(
+                            word ->
+                                !collectWords(changed, name).contains(word)
+                                    && collectWords(alone, name).contains(word)
+                                    && collectWords(actual, name).contains(word)));
+  }
+
+  private static Set<String> collectWords(Behavior behavior, String position) {
+    return Tokens.collectWords(behavior.answer().getOrDefault(position, ""));
   }
 
   /** Runs the refused actor after {@code edits}, once the maximum staleness has passed. */
