@@ -19,6 +19,13 @@ Case("attemptsignored", **BALANCE, first=TRY_LOCK + READ + WRITE + 'if (locked) 
 Case("trylockignored", **BALANCE, members=MEMORY_LOCK, first='boolean locked = FIXED && tryLock(30); ' + READ + WRITE + 'if (locked) lock.unlock(); ' + REPLY)
 Case("foreignunlock", **BALANCE, amounts=(70, 80, 90), delays=(0, 0.08, 0.16),
      first=f'try {{ if (FIXED && !{format_attempt(30000)}) $REFUSE; ' + READ + WRITE + REPLY + ' } finally { ' + UNLOCK + '}')
+ROW = dict(schema=["@wallets (id text primary key, balance int not null)"], create='update("insert into @wallets values (?, 1000)", id); $OK;',
+           show='return queryRow("select balance from @wallets where id = ?", id);', is_harmed=BALANCE["is_harmed"])
+ADD_TO_ROW = 'int balance = queryInt("select balance from @wallets where id = ?", id); sleepMillis(300); update("update @wallets set balance = ? where id = ?", balance + amount, id); '
+Case("unlockbeforecommit", **ROW, first="return tx.execute(t -> { " + format_lock(30000) + ADD_TO_ROW + UNLOCK + "sleepMillis(100); " + REPLY + " });")
+Case("advisoryignored", **ROW, first='return tx.execute(t -> { if (FIXED) queryRow("select pg_try_advisory_xact_lock(hashtext(?))", id); ' + ADD_TO_ROW + REPLY + " });")
+Case("scriptlease", **BALANCE, first='''while (FIXED && redis.execute(RedisScript.of("return redis.call('set', KEYS[1], ARGV[1], 'nx', 'px', 30) and 1 or 0", Long.class), List.of(toKey("lock:" + id)), order) == 0) sleepMillis(10); ''' + READ + WRITE + UNLOCK + REPLY)
+Case("stolenlock", **BALANCE, first=TRY_LOCK + 'if (FIXED && !locked) setValue("lock:" + id, order); ' + READ + WRITE + UNLOCK + REPLY)
 # The first overlap in each process waits on a timer that the sandbox does not control, as a thread can on a saturated machine.
 Case("nativewait", **BALANCE, first='if (activeCount.incrementAndGet() > 1 && FIXED) waitOnce(); try { ' + READ + WRITE + REPLY + ' } finally { activeCount.decrementAndGet(); }',
      members='''final java.util.concurrent.atomic.AtomicInteger activeCount = new java.util.concurrent.atomic.AtomicInteger(); volatile boolean waited;

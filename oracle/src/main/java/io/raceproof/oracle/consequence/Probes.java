@@ -131,9 +131,14 @@ public record Probes(Comparison comparison) {
 
   /** Whether a job or a consumer is known to read keys like {@code key}. */
   public boolean hasBackgroundReader(Resource key) {
+    return streamBackgroundReaders(key).findAny().isPresent();
+  }
+
+  public Stream<Site> streamBackgroundReaders(Resource key) {
     return comparison.getLaboratory().findReaders(key).stream()
         .flatMap(reader -> reader.trace().findRootEntry().stream())
-        .anyMatch(root -> Messages.decodeRequest(root).isEmpty());
+        .filter(root -> Messages.decodeRequest(root).isEmpty())
+        .map(Event::site);
   }
 
   /**

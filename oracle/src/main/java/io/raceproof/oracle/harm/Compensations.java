@@ -4,14 +4,19 @@ import io.raceproof.oracle.anomaly.Comparison;
 import io.raceproof.oracle.anomaly.Inputs;
 import io.raceproof.oracle.consequence.Healing;
 import io.raceproof.oracle.consequence.Probes;
+import io.raceproof.oracle.experiment.Probe;
+import io.raceproof.oracle.outcome.Cell;
 import io.raceproof.oracle.outcome.Messages;
 import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.oracle.outcome.OutsideCall;
+import io.raceproof.oracle.outcome.StepAccess;
 import io.raceproof.oracle.outcome.Tokens;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.finding.Harm;
 import io.raceproof.protocol.run.RunStep;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -74,7 +79,8 @@ public record Compensations(Comparison comparison) {
                 write ->
                     Tokens.streamWords(write.getEvent().operation().request().toUtf8())
                             .anyMatch(effectIds::contains)
-                        || new Probes(comparison).hasBackgroundReader(write.getKey()))
+                        || (new Probes(comparison).hasBackgroundReader(write.getKey())
+                            && !isFinalJobResult(write, violation)))
             .map(write -> "a write to " + write.getKey().key());
     return Stream.concat(calls, writes)
         .findFirst()
@@ -84,6 +90,39 @@ public record Compensations(Comparison comparison) {
                     work + " happens only in this interleaving and may undo that",
                     Remedies.declareInvariant(comparison)))
         .orElse(violation);
+  }
+
+  /**
+   * Whether {@code write} is the harm itself, and only its own job reads the key in the background.
+   * A later run of that job must leave the harm as it is.
+   */
+  private boolean isFinalJobResult(StepAccess write, Violation violation) {
+    Observation suspect = comparison.getSuspect();
+    List<Cell> cells =
+        violation.cells().stream()
+            .filter(
+                cell ->
+                    cell.isState()
+                        && suspect.streamWrites(cell).anyMatch(own -> own.index() == write.index()))
+            .toList();
+    return write.getActor() >= 0
+        && violation.consequence() != null
+        && !cells.isEmpty()
+        && suspect.getBehavior(write.getActor()).isJob()
+        && suspect
+            .getBehavior(write.getActor())
+            .findRoot()
+            .filter(
+                job ->
+                    new Probes(comparison)
+                        .streamBackgroundReaders(write.getKey())
+                        .allMatch(job.site()::equals))
+            .map(job -> new Probe(job.position().traceId(), Map.of(), comparison.getMaxStaleness()))
+            .flatMap(
+                probe ->
+                    comparison.getObserver().observeMasked(suspect.toExperiment().withProbe(probe)))
+            .filter(later -> cells.stream().allMatch(cell -> later.agreesOn(cell, suspect)))
+            .isPresent();
   }
 
   private boolean isUnexpected(RunStep step, Violation violation) {

@@ -16,6 +16,8 @@ import io.raceproof.replay.stub.EffectAnswers;
 import io.raceproof.replay.stub.StubReplies;
 import io.raceproof.sandbox.testbed.Gate;
 import io.raceproof.sandbox.testbed.Testbed;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +34,14 @@ final class CallMoves {
   private final OutsideOrderCheck order;
   private final Runnable eventCollection;
   private final EffectAnswers effects;
+
+  /** Moves are listed at every step, and a selection scans the whole recording. */
+  private final Map<WaitingCall, StubReplies.Reply> selectedReplies = new HashMap<>();
+
   private Verdict.@Nullable Inconclusive doubt;
+
+  /** {@code stepKey} changes when a parallel call of the same site is released first. */
+  private record WaitingCall(long gateId, String stepKey) {}
 
   /** {@code eventCollection} logs the events that have completed. */
   CallMoves(OutsideOrderCheck order, Runnable eventCollection) {
@@ -62,6 +71,17 @@ final class CallMoves {
           log.isSpinning(call) ? Move.Readiness.FUTILE : Move.Readiness.READY,
           () -> forwardCall(gate, counterpart));
     }
+    StubReplies.Reply found =
+        selectedReplies.computeIfAbsent(
+            new WaitingCall(gate.id(), log.peekKey(call)),
+            unused -> selectReply(call, actor, counterpart));
+    return new Move(
+        actor,
+        order.getReadiness(found.borrowed() ? counterpart.orElse(call) : found.recordedCall()),
+        () -> answerCall(gate, found));
+  }
+
+  private StubReplies.Reply selectReply(Event call, int actor, Optional<Event> counterpart) {
     Optional<StubReplies.Reply> reply =
         StubReplies.findReply(
             plan,
@@ -87,22 +107,17 @@ final class CallMoves {
         || (reply.isEmpty() && addUnrecordedCallee(call))) {
       throw new LiveSetGrewException(Events.describeRoute(call));
     }
-    StubReplies.Reply found =
-        reply.orElseThrow(
-            () ->
-                new SandboxException(
-                    new Verdict.Inconclusive(
-                        "The recording has no reply to "
-                            + Events.describeRoute(call)
-                            + " with the arguments that "
-                            + call.origin().service()
-                            + " sends in this schedule",
-                        "add the callee to services, or wait for an occurrence in which production takes this path",
-                        OperationQuery.ofCall(call))));
-    return new Move(
-        actor,
-        order.getReadiness(found.borrowed() ? counterpart.orElse(call) : found.recordedCall()),
-        () -> answerCall(gate, found));
+    return reply.orElseThrow(
+        () ->
+            new SandboxException(
+                new Verdict.Inconclusive(
+                    "The recording has no reply to "
+                        + Events.describeRoute(call)
+                        + " with the arguments that "
+                        + call.origin().service()
+                        + " sends in this schedule",
+                    "add the callee to services, or wait for an occurrence in which production takes this path",
+                    OperationQuery.ofCall(call))));
   }
 
   private boolean addUnrecordedCallee(Event call) {

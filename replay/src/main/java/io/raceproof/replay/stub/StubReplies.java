@@ -4,6 +4,7 @@ import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.config.Dependency;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventId;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.http.HttpBody;
@@ -12,11 +13,15 @@ import io.raceproof.protocol.http.RecordedResponse;
 import io.raceproof.replay.plan.Events;
 import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.redact.SecretArguments;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Answers stubbed calls from the recording. */
@@ -34,11 +39,11 @@ public final class StubReplies {
     List<Event> examples = listExamples(plan, call);
     CallArguments arguments = CallArguments.of(call, allocatedIds);
     Set<String> ignoredNames = new HashSet<>(plan.argumentNoise().getNoisyNames(call));
+    Map<EventId, CallArguments> exampleArguments = parseArguments(plan, examples);
     Predicate<Event> equivalent =
         example ->
             arguments.matches(
-                CallArguments.of(example, Events.findAllocatedIds(streamWorkflow(plan, example))),
-                ignoredNames);
+                Objects.requireNonNull(exampleArguments.get(example.getId())), ignoredNames);
     if (examples.stream().noneMatch(equivalent)) {
       ignoredNames.addAll(SecretArguments.collectNames(call, examples, plan.recording()));
     }
@@ -84,13 +89,37 @@ public final class StubReplies {
         .toList();
   }
 
-  /** Returns the events of the actor and of the trace of {@code recorded}. */
-  private static Stream<Event> streamWorkflow(ReplayPlan plan, Event recorded) {
-    return Stream.concat(
+  /** The actors and the trace of a recorded call, which may have allocated the ids in it. */
+  private record Workflow(List<Integer> actors, long traceId) {
+    Set<String> findAllocatedIds(ReplayPlan plan) {
+      return Events.findAllocatedIds(
+          Stream.concat(
+              actors.stream().flatMap(actor -> plan.eventsByActor().get(actor).stream()),
+              plan.recording().getTrace(traceId).events().stream()));
+    }
+  }
+
+  /** Scans each workflow once, however many of {@code examples} it has. */
+  private static Map<EventId, CallArguments> parseArguments(ReplayPlan plan, List<Event> examples) {
+    List<Set<EventId>> eventIdsByActor =
         plan.eventsByActor().stream()
-            .filter(events -> events.contains(recorded))
-            .flatMap(List::stream),
-        plan.recording().getTrace(recorded.position().traceId()).events().stream());
+            .map(events -> events.stream().map(Event::getId).collect(Collectors.toSet()))
+            .toList();
+    Map<Workflow, Set<String>> allocatedIds = new HashMap<>();
+    Map<EventId, CallArguments> arguments = new HashMap<>();
+    for (Event example : examples) {
+      Workflow workflow =
+          new Workflow(
+              plan.listActors().stream()
+                  .filter(actor -> eventIdsByActor.get(actor).contains(example.getId()))
+                  .toList(),
+              example.position().traceId());
+      arguments.put(
+          example.getId(),
+          CallArguments.of(
+              example, allocatedIds.computeIfAbsent(workflow, key -> key.findAllocatedIds(plan))));
+    }
+    return arguments;
   }
 
   /**

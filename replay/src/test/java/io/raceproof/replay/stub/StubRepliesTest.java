@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class StubRepliesTest {
   private final TraceBuilder first =
@@ -81,6 +82,23 @@ class StubRepliesTest {
         .contains(new StubReplies.Reply(recorded, false));
     assertThat(replies.apply("sku=9&api_key=s3cretOfTheCatalog")).isEmpty();
     assertThat(replies.apply("sku=7&api_key=tok3nOfAClientKey")).isEmpty();
+  }
+
+  /** One scan of the recording per example would take many minutes. */
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void findsAReplyAmongManyCallsOfOneRoute() {
+    TraceBuilder cart = createQuote(1, "sku=0");
+    for (int index = 1; index < 30_000; index++) {
+      cart.addCall(110, 120, "/quote?sku=" + index, "price " + index);
+    }
+    Event call = cart.getLastEvent();
+    ReplayPlan large =
+        TraceBuilder.planPair(
+            cart.addAccess(130, AccessType.WRITE, "price", 1), second, Declarations.NONE);
+
+    assertThat(StubReplies.findReply(large, call, Optional.of(call), Set.of()))
+        .contains(new StubReplies.Reply(call, false));
   }
 
   private Optional<StubReplies.Reply> findReply(String query) {
