@@ -27,6 +27,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Extracts from a run the keys, calls or answers that one difference may name. */
@@ -105,15 +107,23 @@ record Projection(Certificate.Difference difference, Declarations declarations) 
     if (path.isEmpty()) {
       return Stream.of(document);
     }
-    return document instanceof Document.Fields parent
-        ? parent.fields().entrySet().stream()
-            .filter(field -> (path + ".").startsWith(field.getKey() + "."))
-            .flatMap(
-                field ->
-                    selectField(
-                        field.getValue(),
-                        path.substring(Math.min(path.length(), field.getKey().length() + 1))))
-        : Stream.empty();
+    return listChildren(document).entrySet().stream()
+        .filter(field -> (path + ".").startsWith(field.getKey() + "."))
+        .flatMap(
+            field ->
+                selectField(
+                    field.getValue(),
+                    path.substring(Math.min(path.length(), field.getKey().length() + 1))));
+  }
+
+  /** A path selects an element of an array by its index. */
+  private static Map<String, Document> listChildren(Document document) {
+    if (document instanceof Document.Elements array) {
+      return IntStream.range(0, array.elements().size())
+          .boxed()
+          .collect(Collectors.toMap(Object::toString, array.elements()::get));
+    }
+    return document instanceof Document.Fields parent ? parent.fields() : Map.of();
   }
 
   /** Calls with one idempotency key and one status count once. */

@@ -290,7 +290,10 @@ record Attribution(Comparison comparison, Violation violation, Assessment assess
   private String findFieldName(Cell cell) {
     return comparison
         .streamEntries(cell)
-        .flatMap(entry -> Leaf.listAll(entry.value()).stream())
+        .flatMap(
+            entry ->
+                Stream.concat(
+                    Leaf.listAll(entry.value()).stream(), Leaf.listIndexed(entry.value()).stream()))
         .filter(
             leaf -> leaf.field().equals(cell.resource().field()) && leaf.path().equals(cell.path()))
         .map(Leaf::getName)

@@ -37,6 +37,7 @@ import io.raceproof.oracle.outcome.OutsideCall;
 import io.raceproof.oracle.outcome.Tokens;
 import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.event.Completion;
+import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.Site;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -127,6 +128,12 @@ public final class HarmOracle {
       @Override
       public Judgment judgeViolation(Violation violation) {
         return HarmOracle.this.judgeViolation(compareMasked(context, suspect), violation);
+      }
+
+      @Override
+      public Judgment judgeIndexed(Resource key) {
+        return judgeComparison(
+            compareMasked(context.withObserver(context.observer().withIndexedKey(key)), suspect));
       }
 
       @Override

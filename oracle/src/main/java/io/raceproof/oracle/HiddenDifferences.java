@@ -17,14 +17,17 @@ import io.raceproof.oracle.outcome.StepAccess;
 import io.raceproof.oracle.outcome.Tokens;
 import io.raceproof.protocol.config.ResourceDeclaration;
 import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.finding.Severity;
 import io.raceproof.protocol.run.Perturbation;
+import io.raceproof.protocol.run.StoredValue;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +46,9 @@ record HiddenDifferences(Comparison raw, Prover prover) {
 
     /** Judges the run again, with the generated values in {@code cells} as data. */
     Judgment judgeUnmasked(Set<Cell> cells);
+
+    /** Judges the run again, with the arrays in {@code key} compared by index. */
+    Judgment judgeIndexed(Resource key);
   }
 
   Optional<Judgment> judgeDifference() {
@@ -209,11 +215,38 @@ record HiddenDifferences(Comparison raw, Prover prover) {
         .findFirst()
         .map(
             cell ->
-                judgeCell(
-                    cell,
-                    "The elements of "
-                        + cell.getKey().key()
-                        + " end in the order that one request alone leaves, and that no serial order does"));
+                proveLostMove(cell)
+                    .orElseGet(
+                        () ->
+                            judgeCell(
+                                cell,
+                                "The elements of "
+                                    + cell.getKey().key()
+                                    + " end in the order that one request alone leaves, and that no serial order does")));
+  }
+
+  /**
+   * An index has a meaning if two different moves commute. The moves of a recency list do not
+   * commute, and those of a rotation are equal.
+   */
+  private Optional<Judgment> proveLostMove(Cell cell) {
+    Function<Observation, Optional<StoredValue>> content =
+        run -> run.getFinalState().findValue(cell.getKey());
+    List<Observation> soloRuns = raw.streamActors().map(raw::getSoloRun).toList();
+    boolean independentMoves =
+        raw.listFullRuns().size() > 1
+            && raw.streamFullRuns().map(content).distinct().count() == 1
+            && Stream.concat(Stream.of(raw.getSeed()), soloRuns.stream())
+                    .map(content)
+                    .distinct()
+                    .count()
+                == soloRuns.size() + 1L
+            && soloRuns.stream()
+                .flatMap(alone -> alone.listDifferences(raw.getSeed()).stream())
+                .noneMatch(other -> other.getKey().equals(cell.getKey()));
+    return independentMoves && !isBookkeeping(cell)
+        ? Optional.of(prover.judgeIndexed(cell.getKey())).filter(Judgment.Harmful.class::isInstance)
+        : Optional.empty();
   }
 
   /** Two keys hold one generated value after every serial order, and two after the suspect run. */

@@ -17,7 +17,8 @@ final class DoubleChargeScenarios {
         createDoubleClick(),
         createEarlyRepair(),
         createReview(25),
-        createUsageBucket(List.of("30", "50"), Long.MAX_VALUE));
+        createUsageBucket("usage", List.of("30", "50"), Long.MAX_VALUE),
+        createUsageBucket("retained:usage", List.of("30", "50"), Long.MAX_VALUE));
   }
 
   static Stream<ModelScenario> streamUnproven() {
@@ -29,8 +30,8 @@ final class DoubleChargeScenarios {
         createReportedOversale(),
         createReview(1),
         createOverlapPenalty(),
-        createUsageBucket(List.of("1", "1"), Long.MAX_VALUE),
-        createUsageBucket(List.of("30", "50"), 1000));
+        createUsageBucket("usage", List.of("1", "1"), Long.MAX_VALUE),
+        createUsageBucket("usage", List.of("30", "50"), 1000));
   }
 
   static ModelScenario createTimedOutCharge(String path, String idempotencyKey) {
@@ -199,14 +200,15 @@ final class DoubleChargeScenarios {
             });
   }
 
-  private static ModelScenario createUsageBucket(List<String> amounts, long quota) {
+  private static ModelScenario createUsageBucket(
+      String keyPrefix, List<String> amounts, long quota) {
     return ModelScenario.createTwin(
-            amounts + " units are added to a minute's usage, up to " + quota)
+            amounts + " units are added to a minute's " + keyPrefix + ", up to " + quota)
         .withRequests(
             "/use?customer=c1&units=",
             amounts,
             (client, units) -> {
-              String key = "usage:c1:" + client.readClock() / 60_000;
+              String key = keyPrefix + ":c1:" + client.readClock() / 60_000;
               long total = client.getNumber(key) + Long.parseLong(units);
               if (total > quota) {
                 return "over quota";

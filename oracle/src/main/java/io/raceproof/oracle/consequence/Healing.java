@@ -18,6 +18,7 @@ import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.MessageLink;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.Site;
+import io.raceproof.protocol.run.StoreState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -39,13 +40,7 @@ public record Healing(Comparison comparison) {
    * expiry of a key that every serial order keeps is itself a lasting difference.
    */
   public boolean expiresInTime(Cell cell) {
-    Predicate<Observation> endsAbsent =
-        run ->
-            run.streamEntries(cell)
-                .allMatch(
-                    entry ->
-                        entry.expiring()
-                            && entry.ttlMillis() <= comparison.getMaxStaleness().toMillis());
+    Predicate<Observation> endsAbsent = run -> run.streamEntries(cell).allMatch(this::hasShortTtl);
     return comparison.streamEntries(cell).findAny().isPresent()
         && endsAbsent.test(comparison.getSuspect())
         && comparison.streamFullRuns().anyMatch(endsAbsent)
@@ -54,6 +49,10 @@ public record Healing(Comparison comparison) {
             .filter(run -> run.streamEntries(cell).findAny().isPresent())
             .limit(1)
             .allMatch(endsAbsent);
+  }
+
+  private boolean hasShortTtl(StoreState.Entry entry) {
+    return entry.expiring() && entry.ttlMillis() <= comparison.getMaxStaleness().toMillis();
   }
 
   /**
@@ -147,7 +146,7 @@ public record Healing(Comparison comparison) {
           && !probes.hasUnboundReader(cell)) {
         // Later requests may use another key, while this one keeps its wrong value.
         boolean abandoned =
-            comparison.getSuspect().streamEntries(cell).anyMatch(entry -> !entry.expiring())
+            comparison.getSuspect().streamEntries(cell).anyMatch(entry -> !hasShortTtl(entry))
                 && bound.stream()
                     .anyMatch(
                         probe ->
@@ -165,7 +164,7 @@ public record Healing(Comparison comparison) {
         return Optional.of(
             new Repair(
                 key + " has no effect after max_staleness",
-                abandoned ? "it never expires, so other code may still read it" : null));
+                abandoned ? "it does not expire by then, so other code may still read it" : null));
       }
       Optional<Repair> repair =
           probes

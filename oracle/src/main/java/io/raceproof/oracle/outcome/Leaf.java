@@ -6,7 +6,10 @@ import io.raceproof.payload.Documents;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.run.StoredValue;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /**
@@ -20,9 +23,40 @@ public record Leaf(String field, String path, String value, boolean element) {
   public static final String TTL_PATH = "time to live in ms";
 
   public static List<Leaf> listAll(StoredValue value) {
+    return listConverted(value, UnaryOperator.identity());
+  }
+
+  static List<Leaf> listAll(String field, Bytes content) {
+    List<Leaf> leaves = new ArrayList<>();
+    if (!content.isEmpty()) {
+      addLeaves(field, "", Documents.parseDocument(content), leaves);
+    }
+    return leaves;
+  }
+
+  /** As {@link #listAll(StoredValue)}, but the index of an array's element is part of its path. */
+  public static List<Leaf> listIndexed(StoredValue value) {
+    return listConverted(value, Leaf::indexElements);
+  }
+
+  private static Document indexElements(Document document) {
+    Map<String, Document> children = new LinkedHashMap<>();
+    if (document instanceof Document.Fields fields) {
+      fields.fields().forEach((name, child) -> children.put(name, indexElements(child)));
+    } else if (document instanceof Document.Elements elements) {
+      elements
+          .elements()
+          .forEach(child -> children.put(Integer.toString(children.size()), indexElements(child)));
+    } else {
+      return document;
+    }
+    return new Document.Fields(children);
+  }
+
+  private static List<Leaf> listConverted(StoredValue value, UnaryOperator<Document> conversion) {
     List<Leaf> leaves = new ArrayList<>();
     for (StoredValue.Element element : value.elements()) {
-      Document document = Documents.parseDocument(element.value());
+      Document document = conversion.apply(Documents.parseDocument(element.value()));
       addLeaves(
           DisplayText.escapeBytes(element.name()),
           "",
@@ -30,14 +64,6 @@ public record Leaf(String field, String path, String value, boolean element) {
               ? new Document.Elements(List.of(document))
               : document,
           leaves);
-    }
-    return leaves;
-  }
-
-  static List<Leaf> listAll(String field, Bytes content) {
-    List<Leaf> leaves = new ArrayList<>();
-    if (!content.isEmpty()) {
-      addLeaves(field, "", Documents.parseDocument(content), leaves);
     }
     return leaves;
   }

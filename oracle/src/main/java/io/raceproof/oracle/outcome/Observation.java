@@ -11,6 +11,7 @@ import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.run.Run;
 import io.raceproof.protocol.run.RunStep;
 import io.raceproof.protocol.run.StoreState;
+import io.raceproof.protocol.run.StoredValue;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -47,6 +48,7 @@ public final class Observation {
    *
    * @param unmaskedCells cells that depend on another actor, and so are never noise
    * @param comparedTtlKeys keys whose time to live actors add to or remove
+   * @param indexedKeys keys whose arrays are compared by index
    * @param acceptsTimeouts as in {@link OutsideCall#listAll}
    */
   record Settings(
@@ -54,12 +56,24 @@ public final class Observation {
       Laboratory laboratory,
       Set<Cell> unmaskedCells,
       Set<Resource> comparedTtlKeys,
+      Set<Resource> indexedKeys,
       boolean acceptsTimeouts,
       StoreState seed,
       @Nullable MaskedValues maskedValues) {
     Settings withMasks(Set<Cell> unmasked, MaskedValues values) {
       return new Settings(
-          declarations, laboratory, unmasked, comparedTtlKeys, acceptsTimeouts, seed, values);
+          declarations,
+          laboratory,
+          unmasked,
+          comparedTtlKeys,
+          indexedKeys,
+          acceptsTimeouts,
+          seed,
+          values);
+    }
+
+    private List<Leaf> listLeaves(Resource key, StoredValue value) {
+      return indexedKeys.contains(key) ? Leaf.listIndexed(value) : Leaf.listAll(value);
     }
 
     private List<OutsideCall> listCalls(Run run) {
@@ -294,7 +308,12 @@ public final class Observation {
       return;
     }
     Set<Leaf> seeded =
-        Set.copyOf(settings.seed.findValue(key).map(Leaf::listAll).orElse(List.of()));
+        Set.copyOf(
+            settings
+                .seed
+                .findValue(key)
+                .map(value -> settings.listLeaves(key, value))
+                .orElse(List.of()));
     for (int index = 0; index < item.leaves().size(); index++) {
       Leaf original = item.leaves().get(index);
       Leaf leaf = masked.leaves().get(index);
@@ -361,7 +380,7 @@ public final class Observation {
   private static List<Item> listItems(Run run, Settings settings) {
     List<Item> items = new ArrayList<>();
     for (StoreState.Entry entry : run.finalState().entries()) {
-      List<Leaf> leaves = new ArrayList<>(Leaf.listAll(entry.value()));
+      List<Leaf> leaves = new ArrayList<>(settings.listLeaves(entry.key(), entry.value()));
       if (settings.comparedTtlKeys.contains(entry.key())) {
         leaves.add(new Leaf("", Leaf.TTL_PATH, Long.toString(entry.ttlMillis()), false));
       }

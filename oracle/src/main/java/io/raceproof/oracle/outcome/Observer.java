@@ -46,11 +46,15 @@ public final class Observer {
   private @Nullable Map<Cell, StateEdit> counterShifts;
 
   public Observer(Trial trial, Laboratory laboratory, Declarations declarations) {
-    this(trial, laboratory, declarations, /* acceptsTimeouts= */ false);
+    this(trial, laboratory, declarations, Set.of(), /* acceptsTimeouts= */ false);
   }
 
   private Observer(
-      Trial trial, Laboratory laboratory, Declarations declarations, boolean acceptsTimeouts) {
+      Trial trial,
+      Laboratory laboratory,
+      Declarations declarations,
+      Set<Resource> indexedKeys,
+      boolean acceptsTimeouts) {
     this.trial = trial;
     this.laboratory = laboratory;
     rawSettings =
@@ -59,6 +63,7 @@ public final class Observer {
             laboratory,
             Set.of(),
             findComparedTtlKeys(trial, laboratory),
+            indexedKeys,
             acceptsTimeouts,
             trial.seed(),
             null);
@@ -73,7 +78,14 @@ public final class Observer {
 
   /** Returns an observer for which a repeatable effect that timed out has been accepted. */
   public Observer withAcceptedTimeouts() {
-    return new Observer(trial, laboratory, rawSettings.declarations(), /* acceptsTimeouts= */ true);
+    return new Observer(
+        trial, laboratory, rawSettings.declarations(), Set.of(), /* acceptsTimeouts= */ true);
+  }
+
+  /** Returns an observer for which each index of an array in {@code key} is a cell. */
+  public Observer withIndexedKey(Resource key) {
+    return new Observer(
+        trial, laboratory, rawSettings.declarations(), Set.of(key), /* acceptsTimeouts= */ false);
   }
 
   public Observation observeSeed() {

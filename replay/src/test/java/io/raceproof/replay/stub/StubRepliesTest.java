@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
+import io.raceproof.replay.plan.Planner;
 import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.plan.TraceBuilder;
 import java.util.Optional;
@@ -88,14 +89,18 @@ class StubRepliesTest {
   @Test
   @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void findsAReplyAmongManyCallsOfOneRoute() {
-    TraceBuilder cart = createQuote(1, "sku=0");
+    TraceBuilder cart = createQuote(3, "sku=0");
     for (int index = 1; index < 30_000; index++) {
       cart.addCall(110, 120, "/quote?sku=" + index, "price " + index);
     }
     Event call = cart.getLastEvent();
     ReplayPlan large =
-        TraceBuilder.planPair(
-            cart.addAccess(130, AccessType.WRITE, "price", 1), second, Declarations.NONE);
+        new Planner(
+                TraceBuilder.createCandidate(first, second, cart),
+                Declarations.NONE,
+                service -> true)
+            .planPair()
+            .orElseThrow();
 
     assertThat(StubReplies.findReply(large, call, Optional.of(call), Set.of()))
         .contains(new StubReplies.Reply(call, false));
