@@ -455,6 +455,45 @@ abstract class SeedingContract extends RecordingContract {
   }
 
   @Test
+  void caseInsensitiveLookupReadsTheRowThatItFinds() throws IOException {
+    String query = "SELECT id, email, tier FROM customers WHERE upper(email) = upper('Ann@shop')";
+    Seed seed = deriveSeed(recordRequest(production, query));
+
+    List<Event> run = seed.resolveAccesses(recordRequest(sandbox, query));
+
+    assertThat(describeAccesses(run.get(0))).contains("READ customers:id=5 tier");
+  }
+
+  @Test
+  void caseInsensitiveLookupConflictsWithAnInsertInAnotherCase() throws IOException {
+    String[] statements = {
+      "SELECT id FROM stock WHERE lower(sku) = lower('Cd')",
+      "INSERT INTO stock (sku, quantity, reserved) VALUES ('cD', 1, 0)"
+    };
+    Seed seed = deriveSeed(recordRequest(production, statements));
+
+    List<Event> run = seed.resolveAccesses(recordRequest(sandbox, statements));
+
+    assertThat(describeAccesses(run.get(0))).contains("READ stock:sku=cd");
+    assertThat(describeAccesses(run.get(1))).contains("APPEND stock:sku=cd");
+  }
+
+  @Test
+  void emptySequenceTableGetsOneRow() throws IOException, SQLException {
+    Assumptions.assumeFalse(product.equals("postgresql"));
+    execute(sandbox, "CREATE TABLE entry_seq (next_val BIGINT)");
+    try {
+      deriveSeed(recordRequest(production, "SELECT id FROM stock WHERE id = 7")).resetStores();
+
+      assertThat(describeResults(recordRequest(sandbox, "SELECT next_val FROM entry_seq")))
+          .map(GeneratedKeys::maskText)
+          .containsExactly("(next_val=<id>)");
+    } finally {
+      execute(sandbox, "DROP TABLE entry_seq");
+    }
+  }
+
+  @Test
   void tokenThatOthersPassedOnIsSeededOnce() throws Exception {
     List<Event> recorded = new ArrayList<>();
     for (int token : List.of(11, 13)) {

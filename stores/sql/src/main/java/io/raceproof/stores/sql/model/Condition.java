@@ -7,8 +7,14 @@ import java.util.List;
  * A conjunct of a WHERE or ON clause that compares one column with values.
  *
  * @param operands several for IN and NOT IN; the constant NULL for IS NULL and IS NOT NULL
+ * @param ignoresCase whether this is an equality of the column's LOWER or UPPER
  */
-public record Condition(String column, Operator operator, List<Operand> operands) {
+public record Condition(
+    String column, Operator operator, List<Operand> operands, boolean ignoresCase) {
+  public Condition(String column, Operator operator, List<Operand> operands) {
+    this(column, operator, operands, false);
+  }
+
   public List<SqlValue> listValues(SqlStatement statement) {
     List<SqlValue> values = new ArrayList<>(operands.size());
     operands.forEach(operand -> values.addAll(operand.getValue(statement).listElements()));
@@ -19,7 +25,9 @@ public record Condition(String column, Operator operator, List<Operand> operands
   public boolean acceptsValue(SqlValue cell, SqlStatement statement) {
     List<SqlValue> values = listValues(statement);
     if (operator == Operator.EQUAL) {
-      return values.stream().anyMatch(cell::isSameAs);
+      return ignoresCase
+          ? values.stream().map(SqlValue::toLowerCase).anyMatch(cell.toLowerCase()::isSameAs)
+          : values.stream().anyMatch(cell::isSameAs);
     }
     if (cell.isNull() || operator == Operator.NOT_EQUAL) {
       return !cell.isNull() && values.stream().noneMatch(cell::isSameAs);

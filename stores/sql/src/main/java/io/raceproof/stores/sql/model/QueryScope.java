@@ -10,6 +10,7 @@ import io.raceproof.stores.sql.model.StatementModel.JoinCondition;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -248,15 +249,16 @@ final class QueryScope {
       // Query builders start with `1 = 1`.
       return operator == Operator.EQUAL;
     }
-    // A lookup such as lower(email) = lower(?) is taken as a lookup of the value as given.
     Expression value =
         Expressions.findFirstArgument(
                 right, operator == Operator.EQUAL ? "lower|upper|any" : "lower|upper")
             .orElse(right);
+    Optional<Expression> foldedColumn = Expressions.findFirstArgument(left, "lower|upper");
     return addCondition(
-        Expressions.findFirstArgument(left, "lower|upper").orElse(left),
+        foldedColumn.orElse(left),
         operator,
-        List.of(toOperand(value)));
+        List.of(toOperand(value)),
+        foldedColumn.isPresent() && operator == Operator.EQUAL);
   }
 
   private boolean addFlag(Expression column, boolean value) {
@@ -265,6 +267,11 @@ final class QueryScope {
   }
 
   private boolean addCondition(Expression subject, Operator operator, List<Operand> operands) {
+    return addCondition(subject, operator, operands, false);
+  }
+
+  private boolean addCondition(
+      Expression subject, Operator operator, List<Operand> operands, boolean ignoresCase) {
     if (!(unwrapExpression(subject) instanceof Column column)
         || !operands.stream().allMatch(Operand::isKnown)) {
       return false;
@@ -284,7 +291,8 @@ final class QueryScope {
     scans.forEach(
         scan ->
             scan.conditions.add(
-                new Condition(normalizeName(column.getColumnName()), operator, operands)));
+                new Condition(
+                    normalizeName(column.getColumnName()), operator, operands, ignoresCase)));
     return true;
   }
 }

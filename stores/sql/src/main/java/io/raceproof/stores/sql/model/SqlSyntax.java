@@ -24,12 +24,20 @@ final class SqlSyntax {
           (?![\\w$] | \\x20row\\b) ((?<=into\\x20\\w{1,10}) | (?!\\x20?[(']))
           """);
 
+  /** A column's alias in the source row of Hibernate's MERGE, which may be a reserved name. */
+  private static final Pattern SOURCE_ALIAS =
+      Pattern.compile("(?<=\\)) (\\w+)(?=, cast\\(|\\) as s on )");
+
   private SqlSyntax() {}
 
   /** In the result, each literal holds the index of its slot, from {@code firstSlotIndex}. */
   static Statement parseTemplate(String template, int firstSlotIndex) throws ParseException {
+    String text =
+        template.startsWith("merge ")
+            ? SOURCE_ALIAS.matcher(template).replaceAll(" \"$1\"")
+            : template;
     String sql =
-        numberSlots(RESERVED_NAME.matcher(template).replaceAll("\"$1\""), firstSlotIndex)
+        numberSlots(RESERVED_NAME.matcher(text).replaceAll("\"$1\""), firstSlotIndex)
             .replaceFirst("(?i)^replace ", "insert ")
             .replaceFirst("(?i) lock in share mode", " for share")
             .replaceFirst("(?i) ?(\\( ?\\) )?values ?\\( ?\\)$", " default values")

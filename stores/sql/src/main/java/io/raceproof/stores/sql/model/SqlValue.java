@@ -76,6 +76,10 @@ public record SqlValue(Type type, String text) {
     return type == Type.TEXT ? ofText(foldText(text)) : this;
   }
 
+  public SqlValue toLowerCase() {
+    return type == Type.TEXT ? ofText(text.toLowerCase(Locale.ROOT)) : this;
+  }
+
   public static String foldText(String text) {
     String lowerCase = text.stripTrailing().toLowerCase(Locale.ROOT);
     return lowerCase.chars().allMatch(character -> character < 0x80)

@@ -8,6 +8,7 @@ import io.raceproof.stores.sql.model.StatementModel.Kind;
 import io.raceproof.stores.sql.model.TableScan.Role;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -20,6 +21,7 @@ import net.sf.jsqlparser.statement.Statement;
 import net.sf.jsqlparser.statement.delete.Delete;
 import net.sf.jsqlparser.statement.insert.Insert;
 import net.sf.jsqlparser.statement.insert.InsertConflictAction;
+import net.sf.jsqlparser.statement.merge.Merge;
 import net.sf.jsqlparser.statement.select.PlainSelect;
 import net.sf.jsqlparser.statement.select.Select;
 import net.sf.jsqlparser.statement.select.SelectItem;
@@ -110,7 +112,14 @@ final class StatementParser {
     return UNKNOWN_FUNCTION.matcher(template).find() ? Kind.UNPARSED : Kind.SESSION;
   }
 
-  private StatementModel interpretStatement(Statement statement, boolean replacesRows) {
+  private StatementModel interpretStatement(Statement statement, boolean replacesRows)
+      throws ParseException {
+    if (statement instanceof Merge merge) {
+      Optional<String> insert = MergeRewriter.toInsert(merge);
+      if (insert.isPresent()) {
+        return interpretStatement(SqlSyntax.parseTemplate(insert.get(), 0), false);
+      }
+    }
     if (statement instanceof Select select) {
       model.addQuery(select, null, true);
       return model.build(Kind.SELECT, List.of(), List.of());

@@ -42,6 +42,9 @@ final class AccessResolver {
   /** The column sets by which the recording looks up rows. They are the same in each run. */
   private final Map<Table, Set<Set<String>>> lookupColumns = new HashMap<>();
 
+  /** The columns that the recording compares by their LOWER or UPPER. */
+  private final Set<Map.Entry<Table, String>> foldedColumns = new HashSet<>();
+
   private final Map<Table, List<Row>> unattributedRows = new HashMap<>();
 
   /** The rows that the run inserted and deleted. */
@@ -55,13 +58,28 @@ final class AccessResolver {
     this.changes = changes;
     changes.forEach(
         (table, change) -> unattributedRows.put(table, new ArrayList<>(change.listInsertedRows())));
-    recorded.stream()
-        .flatMap(statement -> statement.listReadScans().stream())
-        .forEach(
-            scan ->
-                lookupColumns
-                    .computeIfAbsent(scan.table(), unused -> new LinkedHashSet<>())
-                    .add(getPredicate(scan).cells().keySet()));
+    recorded.forEach(statement -> statement.listReadScans().forEach(this::addLookup));
+  }
+
+  private void addLookup(BoundScan scan) {
+    lookupColumns
+        .computeIfAbsent(scan.table(), unused -> new LinkedHashSet<>())
+        .add(getPredicate(scan).cells().keySet());
+    scan.listLookups().stream()
+        .filter(Condition::ignoresCase)
+        .forEach(lookup -> foldedColumns.add(Map.entry(scan.table(), lookup.column())));
+  }
+
+  /** A predicate on exactly the row key keeps its case, because it is also a row's key. */
+  private String formatPredicateKey(Table table, Row predicate) {
+    return table.formatPredicateKey(
+        predicate.cells().keySet().equals(Set.copyOf(table.getRowKey()))
+            ? predicate
+            : predicate.mapCells(
+                (column, value) ->
+                    foldedColumns.contains(Map.entry(table, column))
+                        ? value.toLowerCase()
+                        : value));
   }
 
   /**
@@ -100,7 +118,8 @@ final class AccessResolver {
           } else if (!statement.getModel().kind().isInsert() && !isUniqueLookup(scan)) {
             // The statement selects its rows now, although its writes wait for the commit.
             own.add(
-                createAccess(scan.table().formatPredicateKey(getPredicate(scan)), AccessType.READ));
+                createAccess(
+                    formatPredicateKey(scan.table(), getPredicate(scan)), AccessType.READ));
           }
         } else if (statement.requestKind().executesStatements()
             && !statement.getResult().isError()) {
@@ -125,7 +144,7 @@ final class AccessResolver {
             .distinct()
             .limit(MAX_ROWS_PER_READ)
             .toList();
-    String predicateKey = table.formatPredicateKey(getPredicate(scan));
+    String predicateKey = formatPredicateKey(table, getPredicate(scan));
     if (!rowKeys.contains(predicateKey) || table.getRowKey().isEmpty()) {
       accesses.add(
           new Access(database.createResource(predicateKey, ""), AccessType.READ, value, value));
@@ -171,7 +190,8 @@ final class AccessResolver {
       BoundScan target = write.getTarget();
       if (!isUniqueLookup(target)) {
         // The statement also changes whichever matching rows another request inserts first.
-        addRowWrite(write, target.table().formatPredicateKey(getPredicate(target)), type, accesses);
+        addRowWrite(
+            write, formatPredicateKey(target.table(), getPredicate(target)), type, accesses);
       }
     }
     return accesses;
@@ -194,7 +214,7 @@ final class AccessResolver {
             .distinct()
             .toList();
     if (keys.isEmpty()) {
-      return List.of(table.formatPredicateKey(getPredicate(target)));
+      return List.of(formatPredicateKey(table, getPredicate(target)));
     }
     boolean ambiguous =
         keys.size() > (type == AccessType.FAILED_CLAIM ? 1 : write.getResult().updateCount());
@@ -263,7 +283,7 @@ final class AccessResolver {
       if (cells.hasValues(columns) && !columns.equals(Set.copyOf(table.getRowKey()))) {
         accesses.add(
             createAccess(
-                table.formatPredicateKey(cells.selectColumns(columns)),
+                formatPredicateKey(table, cells.selectColumns(columns)),
                 type == AccessType.FAILED_CLAIM ? type : AccessType.APPEND));
       }
     }

@@ -47,7 +47,11 @@ record BoundScan(Table table, TableScan scan, List<Condition> conditions, SqlSta
     List<Condition> narrowed = new ArrayList<>(conditions);
     narrowed.set(
         conditions.indexOf(lookup),
-        new Condition(lookup.column(), Operator.EQUAL, List.of(Operand.ofConstant(value))));
+        new Condition(
+            lookup.column(),
+            Operator.EQUAL,
+            List.of(Operand.ofConstant(value)),
+            lookup.ignoresCase()));
     return new BoundScan(table, scan, narrowed, statement);
   }
 

@@ -377,7 +377,11 @@ record BoundStatement(
         .filter(condition -> restrictsResult && condition.column().equals(source.name()))
         .map(
             condition ->
-                new Condition(destination.name(), condition.operator(), condition.operands()))
+                new Condition(
+                    destination.name(),
+                    condition.operator(),
+                    condition.operands(),
+                    condition.ignoresCase()))
         .toList();
   }
 }

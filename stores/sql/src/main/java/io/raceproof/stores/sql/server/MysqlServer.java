@@ -206,6 +206,7 @@ final class MysqlServer implements SqlServer {
     }
     // Hibernate's pooled allocator hands out the ids below the value that it fetched.
     long start = GeneratedKeys.roundUp(0) + 10_000;
+    addMissingSequenceRows(connection);
     for (List<SqlValue> sequence :
         Queries.listRows(
             connection,
@@ -219,6 +220,22 @@ final class MysqlServer implements SqlServer {
         String value = Queries.listTexts(connection, "SELECT " + target + " FROM " + name).get(0);
         executeStatement(connection, "SELECT setval(" + name + ", " + value + ")");
       }
+    }
+  }
+
+  /** A dump without data lacks the one row of a table that emulates a sequence. */
+  private static void addMissingSequenceRows(Connection connection) throws SQLException {
+    for (String table :
+        Queries.listTexts(
+            connection,
+            """
+            SELECT table_name FROM information_schema.columns WHERE table_schema = database()
+            GROUP BY table_name HAVING count(*) = 1 AND max(column_name) = 'next_val'
+            """)) {
+      executeStatement(
+          connection,
+          "INSERT INTO %1$s SELECT 1 FROM dual WHERE NOT EXISTS (SELECT 1 FROM %1$s)"
+              .formatted(quoteName(connection, table)));
     }
   }
 
