@@ -50,17 +50,18 @@ record CandidateProver(
                     MAX_PROOF_BYTES),
             "let the race occur on smaller values");
       }
-      if (confirmed.proof().evidence() == Evidence.PREDICTED) {
-        List<Trace> actors =
-            confirmed.proof().actors().stream()
+    }
+    return new SeedInstants(operations, listPredictedActors(verdict, candidate)).findDoubt().orElse(verdict);
+  }
+
+  /** Returns the actors' traces if {@code verdict} confirms a harm that production did not show. */
+  static List<Trace> listPredictedActors(Verdict verdict, Candidate candidate) {
+    return verdict instanceof Verdict.Confirmed confirmed && confirmed.proof().evidence() == Evidence.PREDICTED
+        ? confirmed.proof().actors().stream()
                 .map(Actor::traceId)
                 .distinct()
                 .flatMap(traceId -> candidate.findTrace(traceId).stream())
-                .toList();
-        return new SeedInstants(operations, actors).findDoubt().orElse(verdict);
-      }
-    }
-    return verdict;
+                .toList() : List.of();
   }
 
   private Verdict replayWithLookups(Candidate candidate) throws IOException {

@@ -1,5 +1,7 @@
 package io.raceproof.replay.worker;
 
+import java.util.List;
+import java.time.Instant;
 import io.raceproof.protocol.cluster.CollectorDirectory;
 import io.raceproof.protocol.cluster.ReplayInputs;
 import io.raceproof.protocol.cluster.ReplayJob;
@@ -74,6 +76,9 @@ public final class SandboxWorker implements AutoCloseable {
 
   /** The id of each busy slot's job. Guards a slot's changes from busy to idle or preempted. */
   private final Map<Sandbox, Long> leasedJobIds = new ConcurrentHashMap<>();
+
+  /** The jobs whose verdicts wait for {@link SchemaChanges}. They hold a lease, but no slot. */
+  private final Set<Long> waitingJobIds = ConcurrentHashMap.newKeySet();
 
   private final AtomicLong completedJobCount = new AtomicLong();
   private final AtomicReference<ProvenCauses> provenCauses =
@@ -185,6 +190,7 @@ public final class SandboxWorker implements AutoCloseable {
 
   private void runJob(ReplayJob job, Candidate candidate, Sandbox slot)
       throws InterruptedException {
+    boolean slotReleased = false;
     try {
       long settings = settingsFingerprint.getAsLong();
       Duration maxStaleness = configuration.get().declarations().maxStaleness();
@@ -221,17 +227,27 @@ public final class SandboxWorker implements AutoCloseable {
         LOGGER.info("job {} will be repeated, because a build changed while it ran", job.jobId());
         return;
       }
+      ReplayInputs inputs = new ReplayInputs(settings, candidate.getBuildDigests(), readers.getConsultedReaders(), fingerprints);
+      SchemaChanges changes = new SchemaChanges(collectors, job.bundle() == null ? CandidateProver.listPredictedActors(verdict, candidate) : List.of());
+      Duration delay = changes.computeDelay(Instant.now());
+      if (!delay.isZero()) {
+        waitingJobIds.add(job.jobId());
+        slotReleased = true;
+        releaseSlot(slot);
+        Thread.sleep(delay.toMillis());
+      }
+      deliverVerdict(job, changes.findDoubt().orElse(verdict), inputs);
+    } catch (IOException e) {
+      LOGGER.warn("job {} will be retried after a failed lookup: {}", job.jobId(), e.getMessage());
+    } finally {
+      if (slotReleased) { waitingJobIds.remove(job.jobId()); } else { releaseSlot(slot); }
+    }
+  }
+
+  private void deliverVerdict(ReplayJob job, Verdict verdict, ReplayInputs inputs) throws InterruptedException {
       for (int attempt = 1; attempt <= MAX_DELIVERY_ATTEMPTS && !threads.isShutdown(); attempt++) {
         try {
-          queue.completeJob(
-              workerId,
-              job.jobId(),
-              verdict,
-              new ReplayInputs(
-                  settings,
-                  candidate.getBuildDigests(),
-                  readers.getConsultedReaders(),
-                  fingerprints));
+          queue.completeJob(workerId, job.jobId(), verdict, inputs);
           completedJobCount.incrementAndGet();
           if (job.bundle() == null && verdict instanceof Verdict.Confirmed confirmed) {
             provenCauses.updateAndGet(causes -> causes.withProof(confirmed.proof()));
@@ -242,11 +258,6 @@ public final class SandboxWorker implements AutoCloseable {
           Thread.sleep(RETRY_INTERVAL_MILLIS);
         }
       }
-    } catch (IOException e) {
-      LOGGER.warn("job {} will be retried after a failed lookup: {}", job.jobId(), e.getMessage());
-    } finally {
-      releaseSlot(slot);
-    }
   }
 
   private void releaseSlot(Sandbox slot) {
@@ -279,16 +290,17 @@ public final class SandboxWorker implements AutoCloseable {
   private void renewLeases() throws InterruptedException {
     while (!threads.isShutdown()) {
       Thread.sleep(RENEWAL_INTERVAL_MILLIS);
-      for (Map.Entry<Sandbox, Long> lease : leasedJobIds.entrySet()) {
-        long jobId = lease.getValue();
-        try {
-          if (queue.renewLease(workerId, jobId) == ReplayQueue.LeaseStatus.PREEMPTED) {
-            preemptJob(lease.getKey(), jobId);
-          }
-        } catch (IOException | RuntimeException e) {
-          LOGGER.debug("cannot renew the lease of job " + jobId, e);
-        }
-      }
+      leasedJobIds.forEach((slot, jobId) -> { if (renewLease(jobId) == ReplayQueue.LeaseStatus.PREEMPTED) { preemptJob(slot, jobId); } });
+      waitingJobIds.forEach(this::renewLease);
+    }
+  }
+
+  private ReplayQueue.@Nullable LeaseStatus renewLease(long jobId) {
+    try {
+      return queue.renewLease(workerId, jobId);
+    } catch (IOException | RuntimeException e) {
+      LOGGER.debug("cannot renew the lease of job " + jobId, e);
+      return null;
     }
   }
 

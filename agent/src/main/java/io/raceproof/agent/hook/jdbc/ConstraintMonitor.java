@@ -1,5 +1,7 @@
 package io.raceproof.agent.hook.jdbc;
 
+import org.jspecify.annotations.Nullable;
+import java.time.Instant;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.sql.CatalogThread;
 import io.raceproof.emitter.Emitter;
@@ -52,6 +54,12 @@ final class ConstraintMonitor {
   private volatile CompletableFuture<?> awaitedCheck = CompletableFuture.allOf();
   private volatile long checkDeadlineMillis;
   private CompletableFuture<?> latestCheck = awaitedCheck;
+
+  private volatile boolean throttled;
+  private volatile long nextRefreshMillis;
+
+  /** The result of the last successful read. Only {@link CatalogThread} uses it. */
+  private SchemaConstraints lastRead = SchemaConstraints.UNKNOWN;
 
   /** The time until which earlier checks have used up the budget. */
   private long budgetMillis;
@@ -119,7 +127,8 @@ final class ConstraintMonitor {
     CatalogReader.Read read = scheduleRead();
     latestCheck = read.completion();
     // The events of a busy writer must not queue behind a check.
-    if (budgetMillis < nowMillis) {
+    throttled = budgetMillis >= nowMillis;
+    if (!throttled) {
       checkDeadlineMillis = read.startMillis() + CHECK_SPACING_MILLIS;
       awaitedCheck = latestCheck;
     }
@@ -143,6 +152,11 @@ final class ConstraintMonitor {
       Thread.currentThread().interrupt();
     }
     return constraints;
+  }
+
+  /** Returns the time of the next periodic read if writes no longer cause one, or else null. */
+  @Nullable Instant findDeferredRead() {
+    return throttled ? Instant.ofEpochMilli(nextRefreshMillis) : null;
   }
 
   /** As {@link #awaitConstraints}, for the names of a schema that may have no monitor. */
@@ -185,6 +199,7 @@ final class ConstraintMonitor {
     if (!refreshRequested.get()) {
       backoffMillis = 0;
     }
+    nextRefreshMillis = System.currentTimeMillis() + REFRESH_INTERVAL.toMillis();
     scheduleRead();
     CatalogThread.scheduleTask(periodicTask, REFRESH_INTERVAL.toMillis());
   }
@@ -198,6 +213,8 @@ final class ConstraintMonitor {
       names = readNames(connection);
       links = readLinks(connection);
       constraints = ConstraintReader.readConstraints(connection, schema.identity, schema.name);
+ if (throttled) { ConstraintChanges.emitChanges(lastRead, constraints); }
+ lastRead = constraints;
     } catch (Exception | Error failure) {
       noteFailure(failure);
     }

@@ -1,5 +1,6 @@
 package io.raceproof.agent.hook.jdbc;
 
+import java.time.Instant;
 import io.raceproof.stores.sql.model.Execution;
 import io.raceproof.stores.sql.model.SchemaConstraints;
 import io.raceproof.stores.sql.model.TableScan;
@@ -33,12 +34,17 @@ record WrittenTables(
   /** Returns the schema's digest and these tables' constraints; null if there are no tables. */
   @Nullable SchemaConstraints awaitConstraints() {
     String digest = null;
+ Instant nextRead = null;
     Map<String, List<String>> byTable = new HashMap<>();
     for (Map.Entry<String, ConstraintMonitor> table : monitorsByTable.entrySet()) {
       SchemaConstraints schema = table.getValue().awaitConstraints();
       digest = schema.digest();
+      Instant deferredRead = table.getValue().findDeferredRead();
+      if (deferredRead != null && (nextRead == null || deferredRead.isAfter(nextRead))) { nextRead = deferredRead; }
       byTable.computeIfAbsent(table.getKey(), schema.byTable()::get);
     }
-    return digest == null ? null : new SchemaConstraints(digest, byTable);
+    if (digest == null) { return null; }
+    SchemaConstraints constraints = new SchemaConstraints(digest, byTable);
+    return nextRead == null ? constraints : constraints.withNextRead(nextRead);
   }
 }

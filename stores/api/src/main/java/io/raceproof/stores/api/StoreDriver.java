@@ -65,6 +65,11 @@ public interface StoreDriver extends ServerDriver {
     return List.of();
   }
 
+  /** Returns the reads that will show whether the schema which {@code command} carries was current. */
+  default List<SchemaRead> listPendingSchemaReads(Event command) {
+    return List.of();
+  }
+
   /** Whether {@code command} waits until another client has added an element. */
   default boolean isBlockingRead(Event command) {
     return false;

@@ -1,5 +1,9 @@
 package io.raceproof.stores.sql.model;
 
+import java.util.Optional;
+import java.util.HashMap;
+import java.time.Instant;
+import io.raceproof.protocol.event.Resource;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,6 +36,32 @@ public record SchemaConstraints(String digest, Map<String, List<String>> byTable
 
   private static final Set<String> NON_TRANSACTIONAL_ENGINES =
       Set.of("ENGINE (myisam)", "ENGINE (aria)", "ENGINE (memory)");
+
+  /** Names an entry of {@code byTable}, which earlier releases take for an unrelated table. */
+  private static final String NEXT_READ = "<next read>";
+
+  /** Returns the key that an agent's event reads when the constraints of {@code table} change. */
+  public static Resource getChangeKey(String table) {
+    return new Resource("constraints", table, "");
+  }
+
+  /** Marks these constraints as possibly outdated, until the agent reads them at {@code dueAt}. */
+  public SchemaConstraints withNextRead(Instant dueAt) {
+    Map<String, List<String>> entries = new HashMap<>(byTable);
+    entries.put(NEXT_READ, List.of(Long.toString(dueAt.toEpochMilli())));
+    return new SchemaConstraints(digest, entries);
+  }
+
+  public Optional<Instant> findNextRead() {
+    return byTable.getOrDefault(NEXT_READ, List.of()).stream()
+        .filter(millis -> millis.matches("\\d{1,15}"))
+        .map(millis -> Instant.ofEpochMilli(Long.parseLong(millis)))
+        .findFirst();
+  }
+
+  public List<String> listTables() {
+    return byTable.keySet().stream().filter(name -> !name.equals(NEXT_READ)).toList();
+  }
 
   public boolean hasNonTransactionalTable() {
     return byTable.values().stream()

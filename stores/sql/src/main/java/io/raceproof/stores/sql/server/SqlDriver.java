@@ -1,5 +1,8 @@
 package io.raceproof.stores.sql.server;
 
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.stores.sql.model.SchemaConstraints;
+import io.raceproof.stores.api.SchemaRead;
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Event;
@@ -178,6 +181,15 @@ public final class SqlDriver implements StoreDriver {
     return BoundStatement.decodeExecutions(query.operation()).stream()
         .limit(1)
         .flatMap(execution -> execution.model().sortColumns().stream())
+        .toList();
+  }
+
+  @Override
+  public List<SchemaRead> listPendingSchemaReads(Event command) {
+    Bytes hints = command.operation().seedHints();
+    SchemaConstraints constraints = hints.isEmpty() ? null : SqlSession.fromBytes(hints).constraints();
+    return constraints == null ? List.of() : constraints.findNextRead().stream()
+        .flatMap(dueAt -> constraints.listTables().stream().map(table -> new SchemaRead(SchemaConstraints.getChangeKey(table), dueAt)))
         .toList();
   }
 

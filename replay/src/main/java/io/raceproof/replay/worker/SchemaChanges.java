@@ -1,0 +1,79 @@
+package io.raceproof.replay.worker;
+
+import io.raceproof.protocol.cluster.OperationSource;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.Trace;
+import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.witness.OperationQuery;
+import io.raceproof.stores.api.SchemaRead;
+import io.raceproof.stores.api.StoreDrivers;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Checks that the constraints which the actors' writes carry were current. The agent of a busy
+ * writer reads them once a minute, so only its next read shows that.
+ *
+ * @param actors the recorded traces of a proof's actors
+ */
+record SchemaChanges(OperationSource operations, List<Trace> actors) {
+  /** The time for a read, and for its event to reach a collector. */
+  private static final Duration DELIVERY_DELAY = Duration.ofSeconds(5);
+
+  /** Bounds the effect of an agent's clock that is ahead. */
+  private static final Duration MAX_DELAY = DELIVERY_DELAY.plusMinutes(1);
+
+  private record PendingRead(Event write, SchemaRead read) {}
+
+  /** Returns how long after {@code now} the collectors hold the result of every pending read. */
+  Duration computeDelay(Instant now) {
+    return listPendingReads().stream()
+        .map(pending -> Duration.between(now, pending.read.dueAt()).plus(DELIVERY_DELAY))
+        .filter(delay -> !delay.isNegative())
+        .map(delay -> Collections.min(List.of(delay, MAX_DELAY)))
+        .max(Comparator.naturalOrder())
+        .orElse(Duration.ZERO);
+  }
+
+  Optional<Verdict> findDoubt() throws IOException {
+    Set<OperationQuery> queries = new HashSet<>();
+    for (PendingRead pending : listPendingReads()) {
+      OperationQuery query = OperationQuery.ofRead(pending.write.origin(), pending.read.changeKey());
+      if (queries.add(query)
+          && operations.findOperations(query, pending.read.dueAt().toEpochMilli() * 1000).stream()
+              .anyMatch(
+                  change ->
+                      change.position().startMicros() > pending.write.position().startMicros())) {
+        return Optional.of(
+            new Verdict.Inconclusive(
+                "A replay reproduced a harm, but the constraints of table "
+                    + pending.read.changeKey().key()
+                    + " changed in production at about that time",
+                "update the dump in `services."
+                    + pending.write.origin().service()
+                    + ".databases`, and wait for a later occurrence"));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private List<PendingRead> listPendingReads() {
+    return actors.stream()
+        .flatMap(actor -> actor.events().stream())
+        .filter(event -> event.kind() == EventKind.COMMAND)
+        .flatMap(
+            write ->
+                StoreDrivers.findStoreDriver(write.operation().protocol()).stream()
+                    .flatMap(driver -> driver.listPendingSchemaReads(write).stream())
+                    .map(read -> new PendingRead(write, read)))
+        .toList();
+  }
+}

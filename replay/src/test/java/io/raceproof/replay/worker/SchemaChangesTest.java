@@ -1,0 +1,72 @@
+package io.raceproof.replay.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.Completion;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.Operation;
+import io.raceproof.protocol.event.Protocol;
+import io.raceproof.protocol.event.Trace;
+import io.raceproof.protocol.witness.OperationQuery;
+import io.raceproof.replay.plan.TraceBuilder;
+import io.raceproof.stores.sql.model.SchemaConstraints;
+import io.raceproof.stores.sql.model.SqlSession;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The write starts at 1 s, and a busy writer's next read is due at 40 s. */
+class SchemaChangesTest {
+  @ParameterizedTest
+  @CsvSource({"true, 10, 35", "true, 100, 0", "true, -3600, 65", "false, 10, 0"})
+  void waitsForTheNextReadOfABusyWriter(boolean busy, long nowSeconds, long expectedSeconds) {
+    SchemaChanges changes =
+        new SchemaChanges(
+            (query, nearMicros) -> List.of(), List.of(new Trace(1, List.of(createWrite(busy)))));
+
+    assertThat(changes.computeDelay(Instant.ofEpochSecond(nowSeconds)))
+        .isEqualTo(Duration.ofSeconds(expectedSeconds));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"members, 40000000, true", "members, 500000, false", "orders, 40000000, false"})
+  void doubtsAWriteWhoseTableChangedAfterTheLastRead(
+      String table, long changeMicros, boolean doubted) throws IOException {
+    Event write = createWrite(true);
+    OperationQuery changed =
+        OperationQuery.ofRead(write.origin(), SchemaConstraints.getChangeKey(table));
+    SchemaChanges changes =
+        new SchemaChanges(
+            (query, nearMicros) ->
+                query.equals(changed) ? List.of(createCommand(changeMicros)) : List.of(),
+            List.of(new Trace(1, List.of(write))));
+
+    assertThat(changes.findDoubt().isPresent()).isEqualTo(doubted);
+  }
+
+  private static Event createWrite(boolean busy) {
+    SchemaConstraints constraints = new SchemaConstraints("a.b", Map.of("members", List.of()));
+    SqlSession session =
+        new SqlSession(
+            new SqlSession.Server("", "", "", List.of(), 0),
+            0,
+            false,
+            busy ? constraints.withNextRead(Instant.ofEpochSecond(40)) : constraints);
+    return createCommand(1_000_000)
+        .withOperation(
+            new Operation(
+                Protocol.SQL, "", Bytes.EMPTY, Bytes.EMPTY, Completion.REPLIED, session.toBytes()));
+  }
+
+  private static Event createCommand(long micros) {
+    return new TraceBuilder(1, 0, micros + 10)
+        .addAccess(micros, AccessType.WRITE, "members", 0)
+        .getLastEvent();
+  }
+}
