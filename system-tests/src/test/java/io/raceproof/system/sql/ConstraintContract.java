@@ -1,5 +1,7 @@
 package io.raceproof.system.sql;
 
+import io.raceproof.stores.api.Placeholder;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.event.Event;
@@ -276,8 +278,8 @@ abstract class ConstraintContract extends SeedingContract {
   }
 
   @ParameterizedTest
-  @CsvSource({"status, true", "*, false"})
-  void unrecordedQueryOfOnlyUnknownValuesRequiresACopy(String columns, boolean copyRequired)
+  @ValueSource(strings = {"status", "*"})
+  void unrecordedQueryRequiresACopyOfEachUnknownValue(String columns)
       throws Exception {
     List<Event> recorded = recordRequest(production, "SELECT amount FROM orders WHERE id = 1001");
 
@@ -290,7 +292,7 @@ abstract class ConstraintContract extends SeedingContract {
             read ->
                 assertThat(read.placeholders())
                     .isNotEmpty()
-                    .allMatch(placeholder -> placeholder.copyRequired() == copyRequired));
+                    .allMatch(Placeholder::copyRequired));
   }
 
   private void executeOnBoth(List<String> statements) throws SQLException {

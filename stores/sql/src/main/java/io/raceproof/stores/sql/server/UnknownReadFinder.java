@@ -317,12 +317,12 @@ final class UnknownReadFinder {
         knowledge.listUnknownCells(
             scan, isTested.or(column -> !valuesReproduced && scan.scan().returnsColumn(column)));
     if (!cells.isEmpty()) {
-      boolean copyRequired = readsOnlyUnknownValues(statement, scan, cells);
+      boolean unrecorded = isUnrecordedQuery(statement);
       List<Placeholder> placeholders =
           cells.stream()
               .filter(cell -> !isTested.test(cell.column()))
               .flatMap(cell -> knowledge.createPlaceholder(cell).stream())
-              .map(each -> new Placeholder(each.cell(), each.alternatives(), copyRequired))
+              .map(each -> new Placeholder(each.cell(), each.alternatives(), unrecorded && !scan.table().getRowKey().contains(each.cell().field())))
               .toList();
       addUnknownCells(
           statement, scan, cells, placeholders.size() == cells.size() ? placeholders : List.of());
@@ -372,18 +372,13 @@ final class UnknownReadFinder {
   }
 
   /**
-   * Whether no actor sent {@code query} in production, and it selects nothing but unknown {@code
-   * cells}. The code then asks for just those values, so it compares those that it does not copy.
+   * Whether no actor sent {@code query} in production. Nothing then shows what the code does with
+   * its result, and it may compare any value that it does not copy.
    */
-  private boolean readsOnlyUnknownValues(
-      BoundStatement query, BoundScan scan, List<RowKnowledge.UnknownCell> cells) {
-    List<String> columns = cells.stream().map(RowKnowledge.UnknownCell::column).toList();
+  private boolean isUnrecordedQuery(BoundStatement query) {
     return query.getModel().kind() == Kind.SELECT
-        && query.scans().size() == 1
         && !query.getModel().traits().contains(StatementModel.Trait.LOCKING)
-        && knowledge.streamRepetitions(query).noneMatch(state.getReplayedStatements()::contains)
-        && columns.containsAll(scan.scan().valueColumns())
-        && !scan.table().getRowKey().containsAll(columns);
+        && knowledge.streamRepetitions(query).noneMatch(state.getReplayedStatements()::contains);
   }
 
   private boolean mayBeNewColumn(Table table, String column) {
