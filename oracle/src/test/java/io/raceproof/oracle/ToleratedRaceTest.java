@@ -303,6 +303,32 @@ class ToleratedRaceTest {
     assertVerdict(laboratory, List.of(), reported);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retryThatCountsItsConflictsIsNotReported(boolean returnsAttemptCount) {
+    ModelLaboratory laboratory =
+        createLaboratory(
+            Map.of("balance:c7", "3000"),
+            (client, user) ->
+                RetryScenarios.spendWithRetry(client, user.equals("u17") ? 800 : 900, returnsAttemptCount));
+
+    assertThat(judgeInterleavings(laboratory, List.of())).noneMatch(Judgment.Harmful.class::isInstance);
+  }
+
+  /** {@link ModelClient} tells sites apart only in a class with this suffix. */
+  private static final class RetryScenarios {
+    static String spendWithRetry(ModelClient client, long amount, boolean returnsAttemptCount) {
+      for (int attemptCount = 1; ; attemptCount++) {
+        long balance = client.getNumber("balance:c7");
+        if (client.compareAndSet("balance:c7", balance, balance - amount)) {
+          client.post("/charges", "{\"amount\":" + amount + "}", "");
+          return "{\"balance\":%d,\"attempts\":%d}".formatted(balance - amount, returnsAttemptCount ? attemptCount : 0);
+        }
+        client.increment("conflicts:c7", 1);
+      }
+    }
+  }
+
   private static List<String> parseElements(String list) {
     return list == null ? List.of() : Tokens.streamWords(list).toList();
   }
@@ -325,9 +351,7 @@ class ToleratedRaceTest {
     laboratory.setReaders(key, List.of(handler));
   }
 
-  /** A race that is not {@code reported} must name the declaration that decides it. */
-  private static void assertVerdict(
-      ModelLaboratory laboratory, List<ResourceDeclaration> resources, boolean reported) {
+  private static List<Judgment> judgeInterleavings(ModelLaboratory laboratory, List<ResourceDeclaration> resources) {
     Dependency charges =
         new Dependency(
             new Glob("POST"),
@@ -341,8 +365,13 @@ class ToleratedRaceTest {
             new Declarations(List.of(charges), resources, List.of(), Duration.ofSeconds(60)),
             laboratory);
 
-    List<Judgment> judgments =
-        laboratory.listInterleavings(List.of()).stream().map(oracle::judgeRun).toList();
+    return laboratory.listInterleavings(List.of()).stream().map(oracle::judgeRun).toList();
+  }
+
+  /** A race that is not {@code reported} must name the declaration that decides it. */
+  private static void assertVerdict(
+      ModelLaboratory laboratory, List<ResourceDeclaration> resources, boolean reported) {
+    List<Judgment> judgments = judgeInterleavings(laboratory, resources);
 
     assertThat(judgments.stream().anyMatch(Judgment.Harmful.class::isInstance))
         .as("%s", judgments)

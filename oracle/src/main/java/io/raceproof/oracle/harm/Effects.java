@@ -1,5 +1,6 @@
 package io.raceproof.oracle.harm;
 
+import io.raceproof.protocol.http.RecordedResponse;
 import io.raceproof.oracle.anomaly.Acceptance;
 import io.raceproof.oracle.anomaly.Comparison;
 import io.raceproof.oracle.anomaly.Edge;
@@ -111,7 +112,7 @@ public record Effects(Comparison comparison) {
     Observation stored = findReferenceByState();
     List<Cell> cells = comparison.listDifferences(stored);
     boolean contradicts =
-        !comparison.listFullRuns().contains(stored)
+        (!comparison.listFullRuns().contains(stored) && comparison.streamFullRuns().noneMatch(this::completesWorkOf))
             || (comparison.areAllUnaware()
                 && !comparison.getSuspect().repeatsIdempotencyKey()
                 && comparison.getSuspect().getCalls().stream()
@@ -128,6 +129,21 @@ public record Effects(Comparison comparison) {
             && contradicts
         ? cells
         : List.of();
+  }
+
+  /**
+   * Whether the suspect run has the effects and all writes of {@code serial}. A retry that also
+   * notes its conflict takes another path and may give another answer, but is not refused.
+   */
+  private boolean completesWorkOf(Observation serial) {
+    Observation suspect = comparison.getSuspect();
+    return comparison.listDifferences(serial).stream().allMatch(cell -> cell.isState() && serial.agreesOn(cell, comparison.getSeed()))
+        && comparison.streamActors().allMatch(actor -> !suspect.getBehavior(actor).omitsActionOf(serial.getBehavior(actor))
+            && findStatus(suspect, actor).equals(findStatus(serial, actor)));
+  }
+
+  private static Optional<Integer> findStatus(Observation run, int actor) {
+    return run.getBehavior(actor).findRoot().flatMap(Messages::decodeResponse).map(RecordedResponse::status);
   }
 
   private Observation findReferenceByState() {
