@@ -310,9 +310,11 @@ class ToleratedRaceTest {
         createLaboratory(
             Map.of("balance:c7", "3000"),
             (client, user) ->
-                RetryScenarios.spendWithRetry(client, user.equals("u17") ? 800 : 900, returnsAttemptCount));
+                RetryScenarios.spendWithRetry(
+                    client, user.equals("u17") ? 800 : 900, returnsAttemptCount));
 
-    assertThat(judgeInterleavings(laboratory, List.of())).noneMatch(Judgment.Harmful.class::isInstance);
+    assertThat(judgeInterleavings(laboratory, List.of()))
+        .noneMatch(Judgment.Harmful.class::isInstance);
   }
 
   /** {@link ModelClient} tells sites apart only in a class with this suffix. */
@@ -322,7 +324,8 @@ class ToleratedRaceTest {
         long balance = client.getNumber("balance:c7");
         if (client.compareAndSet("balance:c7", balance, balance - amount)) {
           client.post("/charges", "{\"amount\":" + amount + "}", "");
-          return "{\"balance\":%d,\"attempts\":%d}".formatted(balance - amount, returnsAttemptCount ? attemptCount : 0);
+          return "{\"balance\":%d,\"attempts\":%d}"
+              .formatted(balance - amount, returnsAttemptCount ? attemptCount : 0);
         }
         client.increment("conflicts:c7", 1);
       }
@@ -351,7 +354,8 @@ class ToleratedRaceTest {
     laboratory.setReaders(key, List.of(handler));
   }
 
-  private static List<Judgment> judgeInterleavings(ModelLaboratory laboratory, List<ResourceDeclaration> resources) {
+  private static List<Judgment> judgeInterleavings(
+      ModelLaboratory laboratory, List<ResourceDeclaration> resources) {
     Dependency charges =
         new Dependency(
             new Glob("POST"),

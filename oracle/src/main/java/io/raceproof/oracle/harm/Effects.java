@@ -1,6 +1,5 @@
 package io.raceproof.oracle.harm;
 
-import io.raceproof.protocol.http.RecordedResponse;
 import io.raceproof.oracle.anomaly.Acceptance;
 import io.raceproof.oracle.anomaly.Comparison;
 import io.raceproof.oracle.anomaly.Edge;
@@ -13,6 +12,7 @@ import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.oracle.outcome.OutsideCall;
 import io.raceproof.oracle.outcome.Tokens;
 import io.raceproof.protocol.event.KeyPattern;
+import io.raceproof.protocol.http.RecordedResponse;
 import io.raceproof.protocol.run.RunStep;
 import java.util.Collections;
 import java.util.Comparator;
@@ -112,7 +112,8 @@ public record Effects(Comparison comparison) {
     Observation stored = findReferenceByState();
     List<Cell> cells = comparison.listDifferences(stored);
     boolean contradicts =
-        (!comparison.listFullRuns().contains(stored) && comparison.streamFullRuns().noneMatch(this::completesWorkOf))
+        (!comparison.listFullRuns().contains(stored)
+                && comparison.streamFullRuns().noneMatch(this::completesWorkOf))
             || (comparison.areAllUnaware()
                 && !comparison.getSuspect().repeatsIdempotencyKey()
                 && comparison.getSuspect().getCalls().stream()
@@ -137,13 +138,21 @@ public record Effects(Comparison comparison) {
    */
   private boolean completesWorkOf(Observation serial) {
     Observation suspect = comparison.getSuspect();
-    return comparison.listDifferences(serial).stream().allMatch(cell -> cell.isState() && serial.agreesOn(cell, comparison.getSeed()))
-        && comparison.streamActors().allMatch(actor -> !suspect.getBehavior(actor).omitsActionOf(serial.getBehavior(actor))
-            && findStatus(suspect, actor).equals(findStatus(serial, actor)));
+    return comparison.listDifferences(serial).stream()
+            .allMatch(cell -> cell.isState() && serial.agreesOn(cell, comparison.getSeed()))
+        && comparison
+            .streamActors()
+            .allMatch(
+                actor ->
+                    !suspect.getBehavior(actor).omitsActionOf(serial.getBehavior(actor))
+                        && findStatus(suspect, actor).equals(findStatus(serial, actor)));
   }
 
   private static Optional<Integer> findStatus(Observation run, int actor) {
-    return run.getBehavior(actor).findRoot().flatMap(Messages::decodeResponse).map(RecordedResponse::status);
+    return run.getBehavior(actor)
+        .findRoot()
+        .flatMap(Messages::decodeResponse)
+        .map(RecordedResponse::status);
   }
 
   private Observation findReferenceByState() {

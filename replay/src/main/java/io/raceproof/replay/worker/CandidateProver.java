@@ -51,17 +51,21 @@ record CandidateProver(
             "let the race occur on smaller values");
       }
     }
-    return new SeedInstants(operations, listPredictedActors(verdict, candidate)).findDoubt().orElse(verdict);
+    return new SeedInstants(operations, listPredictedActors(verdict, candidate))
+        .findDoubt()
+        .orElse(verdict);
   }
 
   /** Returns the actors' traces if {@code verdict} confirms a harm that production did not show. */
   static List<Trace> listPredictedActors(Verdict verdict, Candidate candidate) {
-    return verdict instanceof Verdict.Confirmed confirmed && confirmed.proof().evidence() == Evidence.PREDICTED
+    return verdict instanceof Verdict.Confirmed confirmed
+            && confirmed.proof().evidence() == Evidence.PREDICTED
         ? confirmed.proof().actors().stream()
-                .map(Actor::traceId)
-                .distinct()
-                .flatMap(traceId -> candidate.findTrace(traceId).stream())
-                .toList() : List.of();
+            .map(Actor::traceId)
+            .distinct()
+            .flatMap(traceId -> candidate.findTrace(traceId).stream())
+            .toList()
+        : List.of();
   }
 
   private Verdict replayWithLookups(Candidate candidate) throws IOException {

@@ -1,7 +1,5 @@
 package io.raceproof.replay.worker;
 
-import java.util.List;
-import java.time.Instant;
 import io.raceproof.protocol.cluster.CollectorDirectory;
 import io.raceproof.protocol.cluster.ReplayInputs;
 import io.raceproof.protocol.cluster.ReplayJob;
@@ -20,10 +18,12 @@ import io.raceproof.sandbox.testbed.BuildFingerprints;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -227,8 +227,15 @@ public final class SandboxWorker implements AutoCloseable {
         LOGGER.info("job {} will be repeated, because a build changed while it ran", job.jobId());
         return;
       }
-      ReplayInputs inputs = new ReplayInputs(settings, candidate.getBuildDigests(), readers.getConsultedReaders(), fingerprints);
-      SchemaChanges changes = new SchemaChanges(collectors, job.bundle() == null ? CandidateProver.listPredictedActors(verdict, candidate) : List.of());
+      ReplayInputs inputs =
+          new ReplayInputs(
+              settings, candidate.getBuildDigests(), readers.getConsultedReaders(), fingerprints);
+      SchemaChanges changes =
+          new SchemaChanges(
+              collectors,
+              job.bundle() == null
+                  ? CandidateProver.listPredictedActors(verdict, candidate)
+                  : List.of());
       Duration delay = changes.computeDelay(Instant.now());
       if (!delay.isZero()) {
         waitingJobIds.add(job.jobId());
@@ -240,24 +247,29 @@ public final class SandboxWorker implements AutoCloseable {
     } catch (IOException e) {
       LOGGER.warn("job {} will be retried after a failed lookup: {}", job.jobId(), e.getMessage());
     } finally {
-      if (slotReleased) { waitingJobIds.remove(job.jobId()); } else { releaseSlot(slot); }
+      if (slotReleased) {
+        waitingJobIds.remove(job.jobId());
+      } else {
+        releaseSlot(slot);
+      }
     }
   }
 
-  private void deliverVerdict(ReplayJob job, Verdict verdict, ReplayInputs inputs) throws InterruptedException {
-      for (int attempt = 1; attempt <= MAX_DELIVERY_ATTEMPTS && !threads.isShutdown(); attempt++) {
-        try {
-          queue.completeJob(workerId, job.jobId(), verdict, inputs);
-          completedJobCount.incrementAndGet();
-          if (job.bundle() == null && verdict instanceof Verdict.Confirmed confirmed) {
-            provenCauses.updateAndGet(causes -> causes.withProof(confirmed.proof()));
-          }
-          return;
-        } catch (IOException e) {
-          LOGGER.debug("cannot deliver the verdict of job " + job.jobId(), e);
-          Thread.sleep(RETRY_INTERVAL_MILLIS);
+  private void deliverVerdict(ReplayJob job, Verdict verdict, ReplayInputs inputs)
+      throws InterruptedException {
+    for (int attempt = 1; attempt <= MAX_DELIVERY_ATTEMPTS && !threads.isShutdown(); attempt++) {
+      try {
+        queue.completeJob(workerId, job.jobId(), verdict, inputs);
+        completedJobCount.incrementAndGet();
+        if (job.bundle() == null && verdict instanceof Verdict.Confirmed confirmed) {
+          provenCauses.updateAndGet(causes -> causes.withProof(confirmed.proof()));
         }
+        return;
+      } catch (IOException e) {
+        LOGGER.debug("cannot deliver the verdict of job " + job.jobId(), e);
+        Thread.sleep(RETRY_INTERVAL_MILLIS);
       }
+    }
   }
 
   private void releaseSlot(Sandbox slot) {
@@ -290,7 +302,12 @@ public final class SandboxWorker implements AutoCloseable {
   private void renewLeases() throws InterruptedException {
     while (!threads.isShutdown()) {
       Thread.sleep(RENEWAL_INTERVAL_MILLIS);
-      leasedJobIds.forEach((slot, jobId) -> { if (renewLease(jobId) == ReplayQueue.LeaseStatus.PREEMPTED) { preemptJob(slot, jobId); } });
+      leasedJobIds.forEach(
+          (slot, jobId) -> {
+            if (renewLease(jobId) == ReplayQueue.LeaseStatus.PREEMPTED) {
+              preemptJob(slot, jobId);
+            }
+          });
       waitingJobIds.forEach(this::renewLease);
     }
   }

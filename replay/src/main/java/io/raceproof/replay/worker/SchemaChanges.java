@@ -46,7 +46,8 @@ record SchemaChanges(OperationSource operations, List<Trace> actors) {
   Optional<Verdict> findDoubt() throws IOException {
     Set<OperationQuery> queries = new HashSet<>();
     for (PendingRead pending : listPendingReads()) {
-      OperationQuery query = OperationQuery.ofRead(pending.write.origin(), pending.read.changeKey());
+      OperationQuery query =
+          OperationQuery.ofRead(pending.write.origin(), pending.read.changeKey());
       if (queries.add(query)
           && operations.findOperations(query, pending.read.dueAt().toEpochMilli() * 1000).stream()
               .anyMatch(

@@ -1,11 +1,10 @@
 package io.raceproof.system.sql;
 
-import io.raceproof.stores.api.Placeholder;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Operation;
+import io.raceproof.stores.api.Placeholder;
 import io.raceproof.stores.api.UnknownRead;
 import io.raceproof.stores.sql.model.ConstraintReader;
 import io.raceproof.stores.sql.model.SchemaConstraints;
@@ -19,6 +18,7 @@ import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A sandbox whose schema accepts more than production's proves nothing, on every engine. */
 abstract class ConstraintContract extends SeedingContract {
@@ -279,8 +279,7 @@ abstract class ConstraintContract extends SeedingContract {
 
   @ParameterizedTest
   @ValueSource(strings = {"status", "*"})
-  void unrecordedQueryRequiresACopyOfEachUnknownValue(String columns)
-      throws Exception {
+  void unrecordedQueryRequiresACopyOfEachUnknownValue(String columns) throws Exception {
     List<Event> recorded = recordRequest(production, "SELECT amount FROM orders WHERE id = 1001");
 
     assertThat(
@@ -290,9 +289,7 @@ abstract class ConstraintContract extends SeedingContract {
         .singleElement()
         .satisfies(
             read ->
-                assertThat(read.placeholders())
-                    .isNotEmpty()
-                    .allMatch(Placeholder::copyRequired));
+                assertThat(read.placeholders()).isNotEmpty().allMatch(Placeholder::copyRequired));
   }
 
   private void executeOnBoth(List<String> statements) throws SQLException {

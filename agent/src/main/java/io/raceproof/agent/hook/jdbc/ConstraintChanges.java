@@ -24,7 +24,8 @@ final class ConstraintChanges {
         previous.byTable().entrySet().stream()
             .filter(table -> !table.getValue().equals(current.byTable().get(table.getKey())))
             .map(table -> SchemaConstraints.getChangeKey(table.getKey()))
-            .map(key -> new Access(key, AccessType.READ, ValueSummary.UNKNOWN, ValueSummary.UNKNOWN))
+            .map(
+                key -> new Access(key, AccessType.READ, ValueSummary.UNKNOWN, ValueSummary.UNKNOWN))
             .toList();
     if (!accesses.isEmpty()) {
       Tracer.runJob(JOB_NAME, () -> emitCommand(accesses));

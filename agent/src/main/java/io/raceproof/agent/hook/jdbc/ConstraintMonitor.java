@@ -1,7 +1,5 @@
 package io.raceproof.agent.hook.jdbc;
 
-import org.jspecify.annotations.Nullable;
-import java.time.Instant;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.sql.CatalogThread;
 import io.raceproof.emitter.Emitter;
@@ -12,6 +10,7 @@ import io.raceproof.stores.sql.model.SqlKeys;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -21,6 +20,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the constraints of one production schema current. A background thread reads them over a
@@ -213,8 +213,10 @@ final class ConstraintMonitor {
       names = readNames(connection);
       links = readLinks(connection);
       constraints = ConstraintReader.readConstraints(connection, schema.identity, schema.name);
- if (throttled) { ConstraintChanges.emitChanges(lastRead, constraints); }
- lastRead = constraints;
+      if (throttled) {
+        ConstraintChanges.emitChanges(lastRead, constraints);
+      }
+      lastRead = constraints;
     } catch (Exception | Error failure) {
       noteFailure(failure);
     }

@@ -1,9 +1,9 @@
 package io.raceproof.agent.hook.jdbc;
 
-import java.time.Instant;
 import io.raceproof.stores.sql.model.Execution;
 import io.raceproof.stores.sql.model.SchemaConstraints;
 import io.raceproof.stores.sql.model.TableScan;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,16 +34,20 @@ record WrittenTables(
   /** Returns the schema's digest and these tables' constraints; null if there are no tables. */
   @Nullable SchemaConstraints awaitConstraints() {
     String digest = null;
- Instant nextRead = null;
+    Instant nextRead = null;
     Map<String, List<String>> byTable = new HashMap<>();
     for (Map.Entry<String, ConstraintMonitor> table : monitorsByTable.entrySet()) {
       SchemaConstraints schema = table.getValue().awaitConstraints();
       digest = schema.digest();
       Instant deferredRead = table.getValue().findDeferredRead();
-      if (deferredRead != null && (nextRead == null || deferredRead.isAfter(nextRead))) { nextRead = deferredRead; }
+      if (deferredRead != null && (nextRead == null || deferredRead.isAfter(nextRead))) {
+        nextRead = deferredRead;
+      }
       byTable.computeIfAbsent(table.getKey(), schema.byTable()::get);
     }
-    if (digest == null) { return null; }
+    if (digest == null) {
+      return null;
+    }
     SchemaConstraints constraints = new SchemaConstraints(digest, byTable);
     return nextRead == null ? constraints : constraints.withNextRead(nextRead);
   }

@@ -65,7 +65,9 @@ public interface StoreDriver extends ServerDriver {
     return List.of();
   }
 
-  /** Returns the reads that will show whether the schema which {@code command} carries was current. */
+  /**
+   * Returns the reads that will show whether the schema which {@code command} carries was current.
+   */
   default List<SchemaRead> listPendingSchemaReads(Event command) {
     return List.of();
   }

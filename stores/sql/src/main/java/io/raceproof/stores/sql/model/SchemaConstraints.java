@@ -1,11 +1,11 @@
 package io.raceproof.stores.sql.model;
 
-import java.util.Optional;
-import java.util.HashMap;
-import java.time.Instant;
 import io.raceproof.protocol.event.Resource;
+import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**

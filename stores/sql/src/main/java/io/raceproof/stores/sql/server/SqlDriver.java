@@ -1,8 +1,6 @@
 package io.raceproof.stores.sql.server;
 
 import io.raceproof.protocol.codec.Bytes;
-import io.raceproof.stores.sql.model.SchemaConstraints;
-import io.raceproof.stores.api.SchemaRead;
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Event;
@@ -11,11 +9,13 @@ import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.stores.api.PrivateServer;
+import io.raceproof.stores.api.SchemaRead;
 import io.raceproof.stores.api.StoreAddress;
 import io.raceproof.stores.api.StoreDriver;
 import io.raceproof.stores.api.StoreEnvironment;
 import io.raceproof.stores.api.ValueRewriter;
 import io.raceproof.stores.sql.model.Execution;
+import io.raceproof.stores.sql.model.SchemaConstraints;
 import io.raceproof.stores.sql.model.SqlIdentity;
 import io.raceproof.stores.sql.model.SqlKeys;
 import io.raceproof.stores.sql.model.SqlRequest;
@@ -187,10 +187,16 @@ public final class SqlDriver implements StoreDriver {
   @Override
   public List<SchemaRead> listPendingSchemaReads(Event command) {
     Bytes hints = command.operation().seedHints();
-    SchemaConstraints constraints = hints.isEmpty() ? null : SqlSession.fromBytes(hints).constraints();
-    return constraints == null ? List.of() : constraints.findNextRead().stream()
-        .flatMap(dueAt -> constraints.listTables().stream().map(table -> new SchemaRead(SchemaConstraints.getChangeKey(table), dueAt)))
-        .toList();
+    SchemaConstraints constraints =
+        hints.isEmpty() ? null : SqlSession.fromBytes(hints).constraints();
+    return constraints == null
+        ? List.of()
+        : constraints.findNextRead().stream()
+            .flatMap(
+                dueAt ->
+                    constraints.listTables().stream()
+                        .map(table -> new SchemaRead(SchemaConstraints.getChangeKey(table), dueAt)))
+            .toList();
   }
 
   @Override

@@ -322,7 +322,12 @@ final class UnknownReadFinder {
           cells.stream()
               .filter(cell -> !isTested.test(cell.column()))
               .flatMap(cell -> knowledge.createPlaceholder(cell).stream())
-              .map(each -> new Placeholder(each.cell(), each.alternatives(), unrecorded && !scan.table().getRowKey().contains(each.cell().field())))
+              .map(
+                  each ->
+                      new Placeholder(
+                          each.cell(),
+                          each.alternatives(),
+                          unrecorded && !scan.table().getRowKey().contains(each.cell().field())))
               .toList();
       addUnknownCells(
           statement, scan, cells, placeholders.size() == cells.size() ? placeholders : List.of());
