@@ -107,12 +107,16 @@ public final class Controller implements Closeable {
   }
 
   /**
-   * Returns why this controller has not caught up with the others' log and blobs since its start.
+   * Returns why this controller has not caught up with the others' log and blobs since its start,
+   * or cannot follow them now.
    */
   public Optional<String> findRecoveryProblem() {
-    return raft.isStateRecovered()
-        ? blobs.findRecoveryProblem()
-        : Optional.of("it has not applied their log yet");
+    return raft.findVotingProblem()
+        .or(
+            () ->
+                raft.isStateRecovered()
+                    ? blobs.findRecoveryProblem()
+                    : Optional.of("it has not applied their log yet"));
   }
 
   /** Continues without the log entries and blobs that only unreachable voters hold. */

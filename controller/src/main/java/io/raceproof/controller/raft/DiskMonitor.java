@@ -7,6 +7,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class DiskMonitor {
   static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
   static final Duration MAX_SYNC_TIME = Duration.ofSeconds(15);
+
+  /** The timeout of a commit. A slower voter cannot stand in for one that an operator stops. */
+  static final Duration MAX_READY_SYNC_TIME = Duration.ofSeconds(5);
 
   private final LongSupplier nanoClock;
 
@@ -52,14 +56,23 @@ final class DiskMonitor {
   /** Returns a transport that fails while a probe has lasted over {@link #MAX_SYNC_TIME}. */
   PeerTransport guardTransport(PeerTransport transport) {
     return (address, method, request, timeout) -> {
-      Long startNanos = probeStartNanos;
-      if (startNanos != null && nanoClock.getAsLong() - startNanos > MAX_SYNC_TIME.toNanos()) {
-        throw new IOException(
-            "an fsync on this controller's disk has lasted over "
-                + MAX_SYNC_TIME.toSeconds()
-                + " s");
+      Optional<String> problem = findSlowSync(MAX_SYNC_TIME);
+      if (problem.isPresent()) {
+        throw new IOException(problem.get());
       }
       return transport.sendRequest(address, method, request, timeout);
     };
+  }
+
+  Optional<String> findReadinessProblem() {
+    return findSlowSync(MAX_READY_SYNC_TIME);
+  }
+
+  private Optional<String> findSlowSync(Duration limit) {
+    return Optional.ofNullable(probeStartNanos)
+        .filter(startNanos -> nanoClock.getAsLong() - startNanos > limit.toNanos())
+        .map(
+            startNanos ->
+                "an fsync on this controller's disk has lasted over " + limit.toSeconds() + " s");
   }
 }

@@ -121,6 +121,26 @@ public final class RaftNode implements Consensus, Closeable {
     return replica.isStateRecovered();
   }
 
+  /** Returns why this node cannot count toward a majority, apart from its recovery. */
+  public Optional<String> findVotingProblem() {
+    return diskMonitor.findReadinessProblem().or(this::findForeignGroup);
+  }
+
+  private Optional<String> findForeignGroup() {
+    Replica current = replica;
+    List<String> storedIds =
+        current.hasFailed()
+            ? List.of()
+            : current.getStatus().voters().stream().map(Voter::id).toList();
+    return storedIds.isEmpty()
+            || storedIds.contains(settings.nodeId())
+            || settings.voters().stream().map(Voter::id).anyMatch(storedIds::contains)
+        ? Optional.empty()
+        : Optional.of(
+            "the voters in the log are %s, and --controllers lists none of them; restore a backup under its ids, with --id and --controllers ID=HOST"
+                .formatted(storedIds));
+  }
+
   /** Changes the group's members. A new voter must be running; it catches up before it votes. */
   public synchronized void changeVoters(UnaryOperator<List<Voter>> change) throws IOException {
     List<Voter> current = getStatus().voters();
@@ -136,6 +156,10 @@ public final class RaftNode implements Consensus, Closeable {
 
   /** Recovers from the reachable voters alone, losing entries that only the others hold. */
   public void overrideRecovery() {
+    Optional<String> problem = findForeignGroup();
+    if (problem.isPresent()) {
+      throw new IllegalArgumentException(problem.get());
+    }
     LOG.warn("An operator overrode the recovery quorum of {}", settings.nodeId());
     replica.getGate().overrideQuorum();
   }

@@ -25,6 +25,19 @@ class DiskMonitorTest {
     assertThat(sendRequest()).hasSize(1);
   }
 
+  @Test
+  void voterIsNotReadyWhileAnFsyncHangs() throws IOException {
+    monitor.probeDisk(
+        () -> {
+          nanos.set(DiskMonitor.MAX_READY_SYNC_TIME.toNanos());
+          assertThat(monitor.findReadinessProblem()).isEmpty();
+          nanos.incrementAndGet();
+          assertThat(monitor.findReadinessProblem()).isPresent();
+        });
+
+    assertThat(monitor.findReadinessProblem()).isEmpty();
+  }
+
   private byte[] sendRequest() throws IOException {
     return monitor
         .guardTransport((address, method, request, timeout) -> request)
