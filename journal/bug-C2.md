@@ -10,3 +10,14 @@
 | Each attempt of `remove` read all blobs again, of which there were 13,465 at the end | Inferred: the third attempt ended with its leader's term | A repeated change of voters resumes its verification (`VerificationProgress`) | A file that decays between two attempts is left to the periodic scrub | `ReplicatedBlobStoreTest.repeatedChangeOfVotersResumesItsVerificationAndAnotherChangeRepeatsIt` |
 
 Late reports on such a machine remain: its one sandbox worker decided fewer conflicts than the test planted.
+
+## Runs
+
+| Build | Load average | Result |
+|---|---|---|
+| 2d03b119 | 150 to 185 | As above. No report was lost or false |
+| With the three fixes | 65 to 110 | One violation: a replaced disk was not ready in time, because [a hung controller was ready](bug-hung-disk-ready.md). The run ended before the backlog that the fixes address |
+| The jars of a failed build, by mistake | 190 | Stopped. A hung leader was replaced in 26 s, but its successors' followers took 4 s to answer, and the test saw no new leader |
+| With the readiness fix too | 160 to 190 | A replaced disk was not ready in time: its node listened three minutes after the stop |
+
+The ten-million-event step (C3) and the status timeouts at five million events per second (C9) were not tried on one machine.

@@ -12,6 +12,7 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -71,9 +72,13 @@ public final class CredentialsGenerator {
           "-genkeypair -alias ca -keyalg EC -dname CN=raceproof-ca -validity 3650 -ext bc:c -ext ku:c=keyCertSign");
       PrivateFiles.writeFile(authority, Files.readAllBytes(keyStore));
     }
-    Files.write(
-        directory.resolve(Credentials.CA_CERTIFICATE_FILE),
-        runKeytool(keyStore, "-exportcert -rfc -alias ca"));
+    Path certificateFile = directory.resolve(Credentials.CA_CERTIFICATE_FILE);
+    byte[] certificate = runKeytool(keyStore, "-exportcert -rfc -alias ca");
+    // A write truncates the file first, and processes may read it during a renewal.
+    if (!Files.exists(certificateFile)
+        || !Arrays.equals(certificate, Files.readAllBytes(certificateFile))) {
+      Files.write(certificateFile, certificate);
+    }
     runKeytool(
         keyStore,
         "-genkeypair -alias node -signer ca -keyalg EC -dname CN=raceproof-node -startdate -1d -validity 825 -ext eku=serverAuth,clientAuth -ext san="

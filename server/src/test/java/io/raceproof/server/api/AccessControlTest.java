@@ -16,7 +16,9 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.Base64;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -37,6 +39,7 @@ class AccessControlTest {
     credentials =
         CredentialsGenerator.createCredentials(directory.resolve("credentials"), List.of());
     client = HttpClient.newBuilder().sslContext(credentials.createClientContext()).build();
+    Files.setLastModifiedTime(credentials.directory().resolve("ca.pem"), FileTime.fromMillis(0));
     // The client must also trust a certificate that is reissued for more hosts.
     CredentialsGenerator.createCredentials(
         credentials.directory(), List.of("*.raceproof.test", "192.0.2.1"));
@@ -47,6 +50,12 @@ class AccessControlTest {
   @AfterAll
   static void stopNode() {
     node.close();
+  }
+
+  @Test
+  void renewalDoesNotRewriteTheAuthoritysCertificate() throws IOException {
+    assertThat(Files.getLastModifiedTime(credentials.directory().resolve("ca.pem")).toMillis())
+        .isZero();
   }
 
   @ParameterizedTest
