@@ -7,12 +7,14 @@ import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.config.Dependency;
 import io.raceproof.protocol.config.Glob;
 import io.raceproof.protocol.config.ResourceDeclaration;
+import io.raceproof.testsupport.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -330,6 +332,50 @@ class ToleratedRaceTest {
         client.increment("conflicts:c7", 1);
       }
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"brief:recent:c7, 800, false", "brief:recent:c7, 700, true", "paid:c7, 800, true"})
+  void cooldownIsDoubtedIfEachRequestHasAnEffectOfItsOwn(
+      String flag, int secondAmount, boolean reported) {
+    ModelLaboratory laboratory =
+        createLaboratory(
+            Map.of(),
+            (client, user) -> {
+              if (client.get(flag) != null) {
+                return "refused";
+              }
+              int amount = user.equals("u17") ? 700 : secondAmount;
+              client.set(flag, 1);
+              client.post("/charges", "{\"account\":\"c7\",\"amount\":" + amount + "}", "");
+              client.increment("wallet:" + user, amount);
+              return "paid";
+            });
+
+    assertVerdict(laboratory, List.of(), reported);
+  }
+
+  @Test
+  @KnownBug("saturating-counter")
+  void saturatingCounterIsDoubtedIfItsAnswerIsATrueSubtotal() {
+    ModelScenario.Request request =
+        new ModelScenario.Request(
+            "/plus?account=c7",
+            client -> {
+              if (client.getNumber("quantity:c7") >= 10) {
+                return "{\"error\":\"limit\"}";
+              }
+              client.evaluate(
+                  "quantity:c7",
+                  "add",
+                  count -> Long.toString(Math.min(10, Long.parseLong(count) + 1)));
+              return "{\"subtotal\":" + 250 * client.getNumber("quantity:c7") + "}";
+            });
+
+    assertVerdict(
+        new ModelLaboratory(Map.of("quantity:c7", "9"), List.of(request, request), false),
+        List.of(),
+        /* reported= */ false);
   }
 
   private static List<String> parseElements(String list) {

@@ -15,7 +15,7 @@ public record ToleratedRaces(Comparison comparison, Violation violation) {
   /** {@code consequential} is whether an experiment has shown that the violation matters. */
   public Optional<Judgment.Undecided> findDoubt(boolean consequential) {
     if (violation.cells().isEmpty() || !violation.cells().stream().allMatch(Cell::isState)) {
-      return Optional.empty();
+      return findCooldownWithEffects();
     }
     return describeAddedRecords(consequential)
         .or(this::describeCooldown)
@@ -71,13 +71,46 @@ public record ToleratedRaces(Comparison comparison, Violation violation) {
         .map(site -> "no reader shows that, and " + Phrases.describeSite(site) + " removes it");
   }
 
+  private Optional<Judgment.Undecided> findCooldownWithEffects() {
+    if (!hasOnlySoloEffects()) {
+      return Optional.empty();
+    }
+    return describeCooldown()
+        .flatMap(
+            objection -> {
+              List<Cell> checked =
+                  new DoubleWins(comparison, Refusal.listEscaped(comparison)).listCheckedCells();
+              return checked.stream()
+                  .findFirst()
+                  .filter(cell -> checked.stream().noneMatch(comparison.getContext()::isBusiness))
+                  .map(
+                      cell ->
+                          violation
+                              .withDoubt(objection, Remedies.declareCell(comparison, cell))
+                              .doubt());
+            });
+  }
+
+  /** Whether each call is one that a request also makes alone, and no other request repeats it. */
+  private boolean hasOnlySoloEffects() {
+    return violation.cells().stream()
+        .filter(cell -> !cell.isState())
+        .allMatch(
+            cell ->
+                comparison
+                    .streamActors()
+                    .map(comparison::getSoloRun)
+                    .anyMatch(solo -> solo.agreesOn(cell, comparison.getSuspect())));
+  }
+
   /** A check that refuses a repeat of one request guards more than a rate. */
   private Optional<String> describeCooldown() {
     DoubleWins wins = new DoubleWins(comparison, Refusal.listEscaped(comparison));
     return Optional.of("a serial order ends alike once the check has lapsed, as after a cooldown")
         .filter(
             objection ->
-                violation.kind() == Violation.Kind.DOUBLE_WIN
+                (violation.kind() == Violation.Kind.DOUBLE_WIN
+                        || violation.kind() == Violation.Kind.REPEATED_EFFECT)
                     && new SurplusWrites(wins).haveSeparateIntents()
                     && wins.refusals().stream().anyMatch(Refusal::endsAlikeAfterLapse));
   }
