@@ -7,6 +7,8 @@
 | `addAll` on a subclass of a JDK queue | Only the JDK's own classes got the view that forks tasks | So does a subclass that inherits its batch methods |
 | Guava's `takeUninterruptibly` | The `take` is in a library | The application's call is replaced |
 | Guava's `CustomScheduler` | The job is inside a `Callable` of Guava | It is unwrapped to its service |
+| A scheduled job that polls a queue | Only a thread or a submitted task continued an element's task, and no replay ran the job | A job that only handles elements continues their tasks. Their sites name it, and the sandbox runs it after each step |
 
-- **Not attempted.** `super.add` in a subclass, a worker that peeks, a scheduled job that polls a queue, Netty's executors in two roles, and a loop that compares the clock with a deadline. The group `open/task-forms` shows them.
-- **Test.** The group `tasks/libraries`.
+- **Not attempted.** `super.add` in a subclass, a worker that peeks, a scheduled job that also does other work or gathers elements, Netty's executors in two roles, and a loop that compares the clock with a deadline. The group `open/task-forms` shows them.
+- **Cost.** One more site hash for each operation of a task that a job polled, and two more waits for quiescence in each step of its replay.
+- **Test.** The groups `tasks/libraries` and `tasks/polling-jobs`, and `ConcurrencyIT.siteNamesTheJobThatPolledItsTask`.

@@ -67,10 +67,10 @@ add_job_case("service", "new com.google.common.util.concurrent.AbstractScheduled
              " protected Scheduler scheduler() { return Scheduler.newFixedDelaySchedule(100, 100, TimeUnit.MILLISECONDS); } }.startAsync();")
 
 
-def add_form_case(name, start, insertion="QUEUE.put(job);"):
+def add_form_case(name, start, insertion="QUEUE.put(job);", racy=True, **options):
     queue = "record Job(Runnable body) {}\nstatic final class JobQueue extends LinkedBlockingQueue<Job> { void addJob(Job job) { super.add(job); } }\nstatic final JobQueue QUEUE = new JobQueue();"
-    Case("handoff_" + name, True, ("redis",), f"{READ} var done = new CompletableFuture<Long>(); Job job = new Job(() -> done.complete({WRITE})); {insertion} return done.get();",
-         members=MEMBERS + queue + "static ExecutorService group;", start=build_jedis_start() + start, control="handoff_queue", **OPTIONS)
+    Case("handoff_" + name, racy, ("redis",), f"{READ} var done = new CompletableFuture<Long>(); Job job = new Job(() -> done.complete({WRITE})); {insertion} return done.get();",
+         members=MEMBERS + queue + "static ExecutorService group;", start=build_jedis_start() + start, control="handoff_queue", **OPTIONS, **options)
 
 
 NETTY_GROUP = "new io.netty.util.concurrent.DefaultEventExecutorGroup(2)"
@@ -79,7 +79,16 @@ add_form_case("batch", TAKE_LOOP, "QUEUE.addAll(List.of(job));")
 add_form_case("uninterruptible", build_loop("com.google.common.util.concurrent.Uninterruptibles.takeUninterruptibly(QUEUE).body().run();"))
 add_form_case("super", TAKE_LOOP, "QUEUE.addJob(job);")
 add_form_case("peek", build_loop("Job job = QUEUE.peek(); if (job == null) Thread.sleep(5); else { job.body().run(); QUEUE.remove(); }"))
-add_form_case("scheduled", "TIMER.scheduleWithFixedDelay(() -> { for (Job job; (job = QUEUE.poll()) != null; ) job.body().run(); }, 20, 20, TimeUnit.MILLISECONDS);")
+POLLING_JOB = "TIMER.scheduleWithFixedDelay(() -> { for (Job job; (job = QUEUE.poll()) != null; ) job.body().run(); }, 20, 20, TimeUnit.MILLISECONDS);"
+QUEUED_DEPOSIT = "QUEUE.put(new Job(() -> writeBalance(key, readBalance(key) + r.amount()))); done.complete(0L);"
+add_form_case("scheduled", POLLING_JOB)
+add_form_case("scheduled_dispatch", POLLING_JOB.replace("job.body().run();", "EXECUTOR.execute(job.body());"))
+add_form_case("scheduled_timed", POLLING_JOB.replace("poll()", "poll(100, TimeUnit.MILLISECONDS)").replace("{ for", "{ try { for").replace("; }, 20", "; } catch (InterruptedException e) {} }, 20"))
+add_form_case("gathering_job", POLLING_JOB.replace("{ for", "{ var batch = new ArrayList<Job>(); for").replace("job.body().run();", "batch.add(job); batch.forEach(each -> each.body().run());"))
+add_form_case("scheduled_audit", POLLING_JOB, 'job.body().run(); QUEUE.put(new Job(() -> writeBalance("@:audit:" + r.id() + ":" + r.amount(), 1)));')
+add_form_case("scheduled_unawaited", POLLING_JOB, QUEUED_DEPOSIT)
+add_form_case("scheduled_serial", POLLING_JOB, QUEUED_DEPOSIT, racy=False,
+              traffic=lambda environment, case: {round_id: [environment.send_request(case, "alpha", round_id, amount) for amount in (30, 70)] for round_id in ROUND_IDS})
 add_form_case("netty", f"group = {NETTY_GROUP};", "group.submit(job.body());")
 add_job_case("netty", NETTY_GROUP + ".scheduleWithFixedDelay(() -> applyDeposits(), 100, 100, TimeUnit.MILLISECONDS);")
 add_job_case("custom", "new com.google.common.util.concurrent.AbstractScheduledService() { protected void runOneIteration() { applyDeposits(); }\n"

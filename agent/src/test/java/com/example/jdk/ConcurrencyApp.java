@@ -333,6 +333,8 @@ public final class ConcurrencyApp {
             Thread.sleep(5);
           }
         });
+    addPollingJob("scheduled-poll", () -> mark("inner"), () -> {});
+    addPollingJob("scheduled-batch", () -> {}, () -> mark("batch-write"));
     BlockingQueue<String> history = new LinkedBlockingQueue<>();
     addIdiom("fill-history", () -> history.put("element"));
     Runnable evict =
@@ -341,6 +343,28 @@ public final class ConcurrencyApp {
           mark("inner");
         };
     addIdiom("evict-history", () -> pool.submit(evict).get());
+  }
+
+  private void addPollingJob(String name, Runnable handleElement, Runnable handleBatch) {
+    BlockingQueue<String> polled = new LinkedBlockingQueue<>();
+    addIdiom(name, () -> polled.put(""));
+    scheduler.scheduleWithFixedDelay(
+        // A lambda would share its name with the other jobs of this class.
+        new Runnable() {
+          @Override
+          public void run() {
+            int elementCount = 0;
+            for (; polled.poll() != null; elementCount++) {
+              handleElement.run();
+            }
+            if (elementCount > 0) {
+              handleBatch.run();
+            }
+          }
+        },
+        10,
+        10,
+        TimeUnit.MILLISECONDS);
   }
 
   private void addWorker(String name, Action send, Action receive) {

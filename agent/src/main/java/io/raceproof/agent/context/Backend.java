@@ -109,6 +109,11 @@ public interface Backend extends UnwatchedCounter {
     return realValue;
   }
 
+  /** Whether the host started the entry of {@code task} as part of the current run. */
+  default boolean isInsideRun(Task task) {
+    return false;
+  }
+
   default boolean isPerturbed(Task task) {
     return false;
   }

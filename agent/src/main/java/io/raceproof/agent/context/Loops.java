@@ -76,6 +76,9 @@ public final class Loops {
     Activation top = ThreadContext.peekTop();
     if (isQueueWorker(top)) {
       top.endIteration();
+    } else if (top.jobRun != null && top.iteration != null && top.iteration.trace() == null) {
+      top.jobRun.endElement(top.iteration.task());
+      top.endIteration();
     }
   }
 
@@ -87,10 +90,20 @@ public final class Loops {
       if (handedOver != null) {
         ThreadContext.getCurrent().top.iteration = new Iteration(handedOver, null, null);
       }
-    } else if (handedOver != null) {
+    } else if (handedOver != null && !tryContinueInJob(top, handedOver)) {
       handedOver.end();
       Tracer.join(handedOver);
     }
+  }
+
+  private static boolean tryContinueInJob(Activation top, Task handedOver) {
+    JobRun run = top.jobRun;
+    if (run == null || top.iteration != null || handedOver.isJob() || !run.isWorker()) {
+      return false;
+    }
+    handedOver.addWorkerJob(run.name);
+    top.iteration = new Iteration(handedOver, null, null);
+    return true;
   }
 
   /** A task of an open request stays in it, unless another open request has queued the element. */

@@ -6,10 +6,14 @@ import io.raceproof.protocol.clock.Label;
 import io.raceproof.protocol.clock.StepPath;
 import io.raceproof.protocol.clock.TaskClock;
 import io.raceproof.protocol.codec.ByteWriter;
+import io.raceproof.protocol.event.CodeFrame;
 import io.raceproof.protocol.event.ConsumedValue;
 import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.Site;
+import io.raceproof.protocol.event.WorkerJobFrames;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +47,9 @@ public final class Task implements Joinable {
 
   /** Joined work outside this task's branch, which this task's joiners join too. */
   private volatile List<Release> outerJoins = List.of();
+
+  /** The jobs that took this task or an ancestor from a queue, innermost first. */
+  private volatile List<CodeFrame> workerJobFrames = List.of();
 
   private volatile boolean ended;
   private volatile @Nullable Object backendState;
@@ -168,7 +175,28 @@ public final class Task implements Joinable {
       forked.discard();
       return null;
     }
+    forked.workerJobFrames = workerJobFrames;
     return forked;
+  }
+
+  void addWorkerJob(String jobName) {
+    workerJobFrames =
+        Stream.concat(Stream.of(WorkerJobFrames.createFrame(jobName)), workerJobFrames.stream())
+            .distinct()
+            .toList();
+  }
+
+  Site appendWorkerJobFrames(Site site) {
+    return workerJobFrames.isEmpty()
+        ? site
+        : Site.of(
+            site.service(),
+            site.endpoint(),
+            Stream.concat(site.frames().stream(), workerJobFrames.stream()).toList());
+  }
+
+  boolean hasOperations() {
+    return hasOperations;
   }
 
   /** Takes the step of a command or, if it {@code forks}, of a call. */

@@ -119,9 +119,10 @@ public final class Tracer {
 
   /** As {@link #captureSite(Task)}. {@code operation} is a command's name or a SQL template. */
   public static Site captureSite(Task task, String operation) {
-    return AgentRuntime.getSites()
-        .captureSite(
-            task.scope.getSite(), ThreadContext.peekTop().invocation, operation.hashCode());
+    return task.appendWorkerJobFrames(
+        AgentRuntime.getSites()
+            .captureSite(
+                task.scope.getSite(), ThreadContext.peekTop().invocation, operation.hashCode()));
   }
 
   /** Makes an entry's {@code task} current until the result is closed. */

@@ -158,6 +158,11 @@ public final class ReplayBackend implements Backend {
   }
 
   @Override
+  public boolean isInsideRun(Task task) {
+    return time.findValues(task) != null;
+  }
+
+  @Override
   public boolean isPerturbed(Task task) {
     TaskValueSource values = time.findValues(task);
     return values != null && values.isPerturbed();

@@ -16,6 +16,7 @@ import io.raceproof.protocol.event.EventId;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Site;
+import io.raceproof.protocol.event.WorkerJobFrames;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -94,6 +95,7 @@ class ConcurrencyIT {
         "collection-add-all",
         "drain",
         "take-then-drain",
+        "scheduled-poll",
         "get-timeout",
         "publisher-shared",
         "after-response"
@@ -179,6 +181,23 @@ class ConcurrencyIT {
       assertThat(root.operation().protocol()).isEqualTo(Protocol.JOB);
       assertThat(root.operation().target()).startsWith(ConcurrencyApp.class.getName());
     }
+  }
+
+  @Test
+  void siteNamesTheJobThatPolledItsTask() throws Exception {
+    assertThat(
+            WorkerJobFrames.streamJobNames(
+                findEvent("scheduled-poll", EventKind.CALL, "inner").site()))
+        .singleElement()
+        .asString()
+        .matches(".*ConcurrencyApp\\$\\d+");
+  }
+
+  @Test
+  void jobThatGathersElementsWritesInItsOwnTrace() throws Exception {
+    findMark("scheduled-batch", "after");
+
+    assertThat(findJobMark("batch-write").site().endpoint()).startsWith("JOB ");
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.event.Trace;
+import io.raceproof.protocol.event.WorkerJobFrames;
 import io.raceproof.protocol.run.Perturbation;
 import io.raceproof.stores.api.StoreSet;
 import java.time.Duration;
@@ -27,6 +28,7 @@ final class RunState {
   private final LongSupplier gateIds;
   private final ValueSupplier values;
   private final RecordedAddresses addresses;
+  private final List<WorkerJob> workerJobs;
   private final Set<Long> traceIds = new HashSet<>();
   private final Map<EventId, RoutedCall> calls = new LinkedHashMap<>();
   private final List<Event> completedEvents = new ArrayList<>();
@@ -37,6 +39,8 @@ final class RunState {
   private long progressCount;
   private long arrivalCount;
 
+  private record WorkerJob(long traceId, String service, String name) {}
+
   RunState(
       List<Trace> recordedTraces,
       Perturbation perturbation,
@@ -45,6 +49,28 @@ final class RunState {
     this.gateIds = gateIds;
     values = new ValueSupplier(recordedTraces, perturbation);
     addresses = new RecordedAddresses(recordedTraces, stores);
+    workerJobs =
+        recordedTraces.stream()
+            .flatMap(trace -> trace.events().stream())
+            .flatMap(
+                event ->
+                    WorkerJobFrames.streamJobNames(event.site())
+                        .map(
+                            name ->
+                                new WorkerJob(
+                                    event.position().traceId(), event.origin().service(), name)))
+            .distinct()
+            .toList();
+  }
+
+  /** Whether {@code wait} starts a job that took a task of a started trace from a queue. */
+  synchronized boolean startsWorkerJob(Wait wait) {
+    return workerJobs.stream()
+        .anyMatch(
+            job ->
+                containsTrace(job.traceId)
+                    && job.service.equals(wait.process().getService())
+                    && wait.isStartOf(job.name));
   }
 
   ValueSupplier getValues() {

@@ -43,7 +43,7 @@ final class Stepper {
   private final ProcessPool pool;
   private final WaitTable waits;
   private final Supplier<RunState> currentRun;
-  private final List<JobRun> startedJobs = new ArrayList<>();
+  private final Set<JobRun> startedJobs = new HashSet<>();
   private final List<JobRun> queuedJobs = new ArrayList<>();
 
   private List<ServiceProcess> parkingProcesses = List.of();
@@ -77,6 +77,7 @@ final class Stepper {
       LockSupport.parkNanos(SILENT_STEP_POLL_INTERVAL.toNanos());
       awaitQuiescence();
     }
+    runWorkerJobs();
     // A consumer that pauses between polls goes on to its next poll.
     releaseWaits(wait -> isLoopSleep(wait, MAX_LOOP_INTERVAL) && waits.isConsumerThread(wait));
     requireIdleConsumerJobs();
@@ -110,6 +111,43 @@ final class Stepper {
   void startConsumerJob(Wait start) {
     start.process().setState(ServiceProcess.State.USED);
     runStep(() -> waits.releaseWait(start, ReplayEnvironment.CONSUMER_JOB_TRACE_ID));
+  }
+
+  /** Runs each job that serves an in-process queue, since the step may have added an element. */
+  private void runWorkerJobs() {
+    Predicate<Wait> isStart =
+        wait ->
+            currentRun.get().startsWorkerJob(wait)
+                && pool.listAssignedProcesses().contains(wait.process());
+    releaseWaits(isStart.and(Wait::isTimer));
+    // Jobs that share a thread reach their entry gates one after another.
+    Set<JobRun> started = new HashSet<>();
+    Predicate<Wait> isNewEntry =
+        isStart.and(
+            wait ->
+                !wait.isTimer()
+                    && started.add(
+                        new JobRun(
+                            wait.process(),
+                            wait.getEvent().operation().target(),
+                            ReplayEnvironment.CONSUMER_JOB_TRACE_ID)));
+    for (List<Wait> entries = waits.listWaits(isNewEntry);
+        !entries.isEmpty();
+        entries = waits.listWaits(isNewEntry)) {
+      entries.forEach(entry -> waits.releaseWait(entry, ReplayEnvironment.CONSUMER_JOB_TRACE_ID));
+      awaitQuiescence();
+    }
+    startedJobs.addAll(started);
+    // A timed poll of an empty queue expires, since other jobs may need its thread.
+    releaseWaits(
+        wait ->
+            wait.isTimer()
+                && wait.getTraceId() == ReplayEnvironment.CONSUMER_JOB_TRACE_ID
+                && startedJobs.stream()
+                    .anyMatch(
+                        job ->
+                            job.traceId == wait.getTraceId()
+                                && waits.isThreadOfJob(wait, job.name)));
   }
 
   /** Such work belongs to no actor, so it would wait at its gate forever. */
