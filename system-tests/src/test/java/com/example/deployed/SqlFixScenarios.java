@@ -38,6 +38,8 @@ public final class SqlFixScenarios {
             switch (scenario) {
               case "version" -> flow.sellWithVersion();
               case "guard" -> flow.reserveWithGuard();
+              case "flag" -> flow.sellUnderConditionalLock();
+              case "claim" -> flow.sellAfterClaim();
               default -> flow.sellUnderLock();
             }
           }
@@ -70,6 +72,26 @@ public final class SqlFixScenarios {
     }
     execute("UPDATE @ SET quantity = " + (readQuantity("quantity") - 3) + filter);
     connection.commit();
+  }
+
+  /** The broken fix locks only a row whose flag has its default, which production's has not. */
+  private void sellUnderConditionalLock() throws SQLException, InterruptedException {
+    connection.setAutoCommit(false);
+    if (!BUILD.isEmpty()) {
+      String condition = BUILD.equals("fixed") ? "" : " AND exclusive = true";
+      execute("SELECT exclusive FROM @" + filter + condition + " FOR UPDATE");
+    }
+    execute("UPDATE @ SET quantity = " + (readQuantity("quantity") - 3) + filter);
+    connection.commit();
+  }
+
+  /** The fix claims the row through a nullable column, and does no work on any sample but NULL. */
+  private void sellAfterClaim() throws SQLException, InterruptedException {
+    long quantity = readQuantity("quantity");
+    if (!BUILD.isEmpty()) {
+      requireRow(execute("UPDATE @ SET claimant = 'web'" + filter + " AND claimant IS NULL"));
+    }
+    execute("UPDATE @ SET quantity = " + (quantity - 3) + filter);
   }
 
   private long readQuantity(String expression) throws SQLException, InterruptedException {

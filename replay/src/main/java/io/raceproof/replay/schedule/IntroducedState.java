@@ -21,14 +21,14 @@ record IntroducedState(ReplayPlan plan, Schedule.Mode mode, List<RunStep> steps)
             .flatMap(event -> event.accesses().stream())
             .noneMatch(access -> access.resource().overlaps(key));
     return read.mayBeNew()
-        || (newKey
-            && steps.stream()
-                .flatMap(step -> step.event().accesses().stream())
-                .filter(access -> access.type().isWrite())
-                .anyMatch(
-                    write ->
-                        write.resource().overlaps(key)
-                            || (mode != Schedule.Mode.SUSPECT
-                                && plan.isContested(write.resource().key()))));
+        && newKey
+        && steps.stream()
+            .flatMap(step -> step.event().accesses().stream())
+            .filter(access -> access.type().isWrite())
+            .anyMatch(
+                write ->
+                    write.resource().overlaps(key)
+                        || (mode != Schedule.Mode.SUSPECT
+                            && plan.isContested(write.resource().key())));
   }
 }

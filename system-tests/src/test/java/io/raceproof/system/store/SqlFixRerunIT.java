@@ -23,6 +23,8 @@ class SqlFixRerunIT extends VerdictFixture {
       """
       CREATE TABLE t_version (id BIGINT PRIMARY KEY, quantity INT NOT NULL, version INT NOT NULL);
       CREATE TABLE t_guard (id BIGINT PRIMARY KEY, on_hand INT NOT NULL, reserved INT NOT NULL);
+      CREATE TABLE t_flag (id BIGINT PRIMARY KEY, quantity INT NOT NULL, exclusive BOOLEAN NOT NULL DEFAULT true);
+      CREATE TABLE t_claim (id BIGINT PRIMARY KEY, quantity INT NOT NULL, claimant TEXT);
       CREATE TABLE products (id BIGINT PRIMARY KEY);
       CREATE TABLE product_locks (id BIGINT PRIMARY KEY);
       CREATE TABLE t_lock (id BIGINT PRIMARY KEY REFERENCES products, quantity INT NOT NULL);
@@ -31,6 +33,8 @@ class SqlFixRerunIT extends VerdictFixture {
       """
       INSERT INTO t_version VALUES (1, 20, 7), (1000, 20, 7);
       INSERT INTO t_guard VALUES (1000, 10, 5);
+      INSERT INTO t_flag VALUES (1000, 20, false);
+      INSERT INTO t_claim VALUES (1000, 20, NULL);
       INSERT INTO products VALUES (1000);
       INSERT INTO t_lock VALUES (1000, 20);
       """;
@@ -51,7 +55,7 @@ class SqlFixRerunIT extends VerdictFixture {
       startService(writeBuildConfiguration(""));
       // Loads the SQL parser.
       assertThat(sendRequest("version", 1).join()).isEqualTo(204);
-      List<String> scenarios = List.of("version", "guard", "lock");
+      List<String> scenarios = List.of("version", "guard", "lock", "flag", "claim");
       sendRequests(scenarios, 2);
       waitForVerdicts(scenarios, List.of(), "refuted");
       for (JsonNode finding : runRaceproof("findings", "--json", getApiOption())) {
@@ -65,7 +69,7 @@ class SqlFixRerunIT extends VerdictFixture {
     }
 
     assertThat(rerunBundles(bundleDirectory, "fixed")).as("log in %s", directory).isZero();
-    for (String table : List.of("t_version", "t_guard")) {
+    for (String table : List.of("t_version", "t_guard", "t_flag")) {
       assertThat(rerunBundles(bundlesByTable.get(table), "broken")).as(table).isEqualTo(3);
     }
     checkRemedies(bundlesByTable.get("t_lock"));

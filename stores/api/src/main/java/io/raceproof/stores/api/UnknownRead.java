@@ -16,8 +16,8 @@ import java.util.List;
  *     they decide nothing
  * @param rowKey the key under which agents record accesses to the unknown row, whose recordings by
  *     any process may reveal it; empty if there is none
- * @param mayBeNew whether all unknown cells are columns with a default that no recorded statement
- *     names, so that a fix may have added them
+ * @param mayBeNew whether a fix may have introduced the state. False for the cells of a recorded
+ *     row, because a schema does not show which columns production has filled.
  * @param sample what a rerun may try in place of the unknown state
  */
 public record UnknownRead(
@@ -45,7 +45,7 @@ public record UnknownRead(
         remedy,
         placeholders,
         "",
-        false,
+        /* mayBeNew= */ true,
         new StateSample(null, placeholders));
   }
 

@@ -386,14 +386,6 @@ final class UnknownReadFinder {
         && knowledge.streamRepetitions(query).noneMatch(state.getReplayedStatements()::contains);
   }
 
-  private boolean mayBeNewColumn(Table table, String column) {
-    return table.getDefaults().getValue(column).isKnown()
-        && !knowledge.isReadInRecording(table, column)
-        && recorded.stream()
-            .filter(other -> other.scans().stream().anyMatch(scan -> scan.table().equals(table)))
-            .noneMatch(other -> other.getModel().assignsColumn(column));
-  }
-
   private void addUnknownCells(
       BoundStatement statement,
       BoundScan scan,
@@ -410,7 +402,7 @@ final class UnknownReadFinder {
             describeRemedy(statement, "a dump with the rows of " + scan.table().name()),
             placeholders,
             formatRecordedKey(scan, lookup.withDefaults(cells.get(0).row().getInitialRow())),
-            cells.stream().allMatch(cell -> mayBeNewColumn(scan.table(), cell.column())),
+            /* mayBeNew= */ false,
             samples.sampleCells(statement, scan, cells)));
   }
 
@@ -426,7 +418,7 @@ final class UnknownReadFinder {
             describeRemedy(statement, "a dump with the rows of " + scan.table().name()),
             List.of(),
             formatRecordedKey(scan, lookup),
-            /* mayBeNew= */ false,
+            /* mayBeNew= */ true,
             samples.sampleRow(statement, scan)));
   }
 
