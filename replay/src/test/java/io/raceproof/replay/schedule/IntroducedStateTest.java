@@ -17,14 +17,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 class IntroducedStateTest {
   @ParameterizedTest
   @CsvSource({
-    "lock, lock, SUSPECT, false, true",
-    "member, stock, REFERENCE, false, true",
-    "member, stock, SUSPECT, false, false",
-    "stock, stock, REFERENCE, false, false",
-    "stock, stock, SUSPECT, true, true"
+    "lock, lock, SUSPECT, true, true",
+    "lock, lock, SUSPECT, false, false",
+    "member, stock, REFERENCE, true, true",
+    "member, stock, SUSPECT, true, false",
+    "stock, stock, REFERENCE, true, false",
+    "stock, stock, SUSPECT, true, false"
   })
   void explainsOnlyReadsThatCannotInventAHarm(
-      String readKey, String writtenKey, Schedule.Mode mode, boolean newColumn, boolean expected) {
+      String readKey, String writtenKey, Schedule.Mode mode, boolean mayBeNew, boolean expected) {
     ReplayPlan plan =
         TraceBuilder.planPair(
             new TraceBuilder(1, 100, 200).addAccess(110, AccessType.WRITE, "stock", 1),
@@ -47,7 +48,7 @@ class IntroducedStateTest {
                     "",
                     List.of(),
                     "",
-                    newColumn,
+                    mayBeNew,
                     StateSample.NONE)))
         .isEqualTo(expected);
   }
