@@ -52,4 +52,25 @@ those of 79ac6e69, line for line. Its shard also gets the new lateness limit. `A
 | `SqlClassifierTest`, `RecordingContract`, `ApiServerTest`, `StateDeterminismTest`, `StateMigrationTest`, `MembershipTest`, `BundleFileTest` | As strict: exact expectations of new accesses, formats and clocks | |
 | `ScheduleSearchTest`, the broker scenarios, `RedissonIT`, `ConcurrencyIT`, `AgentLifecycleIT` | Stricter: more inputs | |
 
+## Changes since 05a2366a
+
+A second reviewer, also a model, read these changes and did not rerun them.
+
+| Test | Verdict |
+|---|---|
+| `BacklogTest`, `ReplaySchedulingTest`: 512 large jobs, and a submitted witness is queued | [Deliberate](bug-L3.md). The counts stay exact, and shed classes must now be `incomplete` |
+| `ConstraintContract` requires a copy after `SELECT *` too | The old expectation [pinned a false report](bug-W12.md) |
+| `CoverageIT` tolerates batches that "did not arrive" | [The old test was wrong](bug-coverage-test-backlog.md). Only overdue batches after the last decided second are exempt, and the defect must be gone at the end |
+| `EmitterSessionTest`: the gap comes after 60 s, not 5 s | It follows the longer hold, and now also forbids an early gap. Another test keeps the bound of 5 s |
+| `MembershipTest` sends statuses while it waits for a purge | [Deliberate](bug-purged-emitter.md), with the same 610 s and assertions |
+| `StateMigrationTest` expects `inventory` as replicated | As strict: all stored parts are still compared, and the new field exactly |
+| `ModuleBoundariesIT` lets the oracle and the checker share `invariant` | As strict: the module may do no I/O either. But an error in that evaluator would affect both |
+| `AllPairsReference` counts an increment at another site as a check | [Stricter](bug-increment-result.md): fewer pairs may be pruned |
+| `ApiServerTest` and `WebhookSenderTest` wait for state format 3 | Sound: their new cases need it, and `AnnouncementsTest` covers the earlier format |
+| The case of a recurrence after a deletion uses `gk` instead of `gi` | The old case was wrong: the harness has no word `gi` |
+| `ApiServerTest` expects a proof that is marked as redacted | As strict: still an equality |
+| `RerunIT` accepts two exit statuses for `backoff` | A new case, which never accepts "fixed" |
+| `ToleratedRaceTest` reports a duplicate that only a page lists | Deliberate. The doubted case remains, with a consumer |
+| `HiddenAmountTest`, `FidelityIT`, `PrivacyIT` | As reviewed above |
+
 The other changes since 79ac6e69 add tests or change helpers.

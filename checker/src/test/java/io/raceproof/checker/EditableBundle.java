@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.raceproof.protocol.clock.StepPath;
 import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.finding.Bundle;
 import io.raceproof.protocol.finding.BundleFile;
 import io.raceproof.protocol.finding.Certificate;
@@ -149,6 +151,19 @@ final class EditableBundle {
                             name -> event.at("/position" + name).equals(position.requiredAt(name))))
             .findFirst()
             .orElseThrow();
+  }
+
+  /** Gives the step at {@code index} the accesses {@code batch}, and records it as two events. */
+  void splitRecordedStep(int index, List<Access> batch, Access firstPart, Access secondPart) {
+    getObject("suspect/steps/" + index + "/event").putPOJO("accesses", batch);
+    ObjectNode first = getRecordedEvent(index).putPOJO("accesses", List.of(firstPart));
+    ObjectNode second = first.deepCopy().putPOJO("accesses", List.of(secondPart));
+    second.withObject("/position/label").putPOJO("path", StepPath.of(1, 99));
+    for (JsonNode events : getArray("/candidate/traces").findValues("events")) {
+      if (events.valueStream().anyMatch(first::equals)) {
+        ((ArrayNode) events).add(second);
+      }
+    }
   }
 
   void assertAccepted() {

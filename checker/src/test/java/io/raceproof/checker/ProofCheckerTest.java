@@ -14,6 +14,9 @@ import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.config.Dependency;
 import io.raceproof.protocol.config.Glob;
 import io.raceproof.protocol.config.Invariant;
+import io.raceproof.protocol.event.Access;
+import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.finding.Certificate;
 import io.raceproof.protocol.finding.ScheduleStep.Mark;
 import io.raceproof.protocol.http.HttpBody;
@@ -170,6 +173,24 @@ class ProofCheckerTest {
     ((ObjectNode) lostUpdate.getRecordedEvent(2).at("/accesses/0/resource")).put("key", "pod-1");
 
     lostUpdate.assertRejected(SCHEDULE, "steps 0 and 2 are equal, but each process sent its own");
+  }
+
+  /** Both steps access a and b. Production sent a then b, and {@code recordedKey} then a. */
+  @ParameterizedTest
+  @CsvSource({"node-2, b, true", "node-2, pod-1, false", "node-1, b, false"})
+  void acceptsDifferentFirstPartsOnlyOfOneBatchOnSeveralStores(
+      String secondStore, String recordedKey, boolean accepted) {
+    Access first = Access.of(new Resource("node-1", "a", ""), AccessType.READ);
+    Access second = Access.of(new Resource(secondStore, "b", ""), AccessType.READ);
+    Access recorded = Access.of(new Resource(secondStore, recordedKey, ""), AccessType.READ);
+    lostUpdate.splitRecordedStep(0, List.of(first, second), first, second);
+    lostUpdate.splitRecordedStep(2, List.of(first, second), recorded, first);
+
+    if (accepted) {
+      lostUpdate.assertAccepted();
+    } else {
+      lostUpdate.assertRejected(SCHEDULE, "steps 0 and 2 are equal, but each process sent its own");
+    }
   }
 
   @Test
