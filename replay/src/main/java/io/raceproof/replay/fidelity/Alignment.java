@@ -92,19 +92,32 @@ final class Alignment {
               .toList();
       Optional<RunStep> repeated =
           similar.stream().filter(step -> step.stepKey().equals(stepKey)).findFirst();
+      if (isMergedIntoBatch(event, repeated)) {
+        continue;
+      }
       if (repeated.isPresent()) {
         repetitions.add(new Repetition(event, repeated.get()));
         if (!haveEqualResults(event, repeated.get().event())) {
           return false;
         }
-      } else if (isRequired(event)
-          && steps.stream().noneMatch(step -> StoreDrivers.isMergedBatch(step.event(), event))) {
+      } else if (isRequired(event)) {
         // The number of attempts and of cache misses varies, and shifts the occurrences.
         missing = similar.stream().anyMatch(step -> isOccurrence(step, event)) ? null : event;
         return false;
       }
     }
     return true;
+  }
+
+  /**
+   * Whether a larger batch repeats {@code event}. That batch may have the step key of {@code
+   * event}, and its longer reply must not end the comparison.
+   */
+  private boolean isMergedIntoBatch(Event event, Optional<RunStep> repeated) {
+    return repeated.stream()
+            .noneMatch(
+                step -> step.event().operation().request().equals(event.operation().request()))
+        && steps.stream().anyMatch(step -> StoreDrivers.isMergedBatch(step.event(), event));
   }
 
   private boolean isOccurrence(RunStep step, Event event) {

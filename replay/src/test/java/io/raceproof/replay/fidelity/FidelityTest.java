@@ -52,6 +52,24 @@ class FidelityTest {
   }
 
   @Test
+  void findsWatchThatTheSandboxOmitsAfterAMergedBatch() {
+    IntFunction<TraceBuilder> recorded =
+        actor ->
+            addUpdate(
+                createTrace(actor).addRedisBatch(140, "DEL a", "DEL b"),
+                "DEL c -> 0",
+                "WATCH total -> OK");
+    IntFunction<TraceBuilder> merged =
+        actor -> createTrace(actor).addRedisBatch(140, "DEL a", "DEL b", "DEL c");
+
+    assertThat(
+            findDivergence(recorded, actor -> addUpdate(merged.apply(actor), "WATCH total -> OK")))
+        .isEmpty();
+    assertThat(findDivergence(recorded, actor -> addUpdate(merged.apply(actor))))
+        .contains(Kind.MISSING_OPERATION);
+  }
+
+  @Test
   void allowsCachedReadsAndSampledMetrics() {
     assertThat(
             findDivergence(
@@ -176,7 +194,14 @@ class FidelityTest {
 
   /** Each actor has its own process. It sends {@code exchanges}, and then adds to a total. */
   private static TraceBuilder createUpdate(int actor, String... exchanges) {
-    TraceBuilder trace = new TraceBuilder(actor + 1, 100 + actor, 900);
+    return addUpdate(createTrace(actor), exchanges);
+  }
+
+  private static TraceBuilder createTrace(int actor) {
+    return new TraceBuilder(actor + 1, 100 + actor, 900);
+  }
+
+  private static TraceBuilder addUpdate(TraceBuilder trace, String... exchanges) {
     for (String exchange : exchanges) {
       trace.addRedis(150, exchange);
     }
