@@ -14,9 +14,11 @@ import io.raceproof.stores.sql.model.SqlRequest;
 import io.raceproof.stores.sql.model.SqlResult;
 import io.raceproof.stores.sql.model.SqlSession;
 import io.raceproof.stores.sql.model.SqlStatement;
+import io.raceproof.testsupport.KnownBug;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -70,6 +72,22 @@ class SeedInstantsTest {
             List.of(new Trace(1, events), createPosting(2, 500, "shift:2").build()));
 
     assertThat(instants.findDoubt().isPresent()).isEqualTo(doubted);
+  }
+
+  @Test
+  @KnownBug("seed-instants")
+  void doubtsValuesThatAWriteByAnotherColumnSeparated() throws IOException {
+    Event handover =
+        createWrite(3, 300, "shift:till=7")
+            .withOperation(createQuery("UPDATE shift SET is_open = NOT is_open WHERE till = 7"));
+    SeedInstants instants =
+        new SeedInstants(
+            (query, nearMicros) -> query.matches(handover) ? List.of(handover) : List.of(),
+            List.of(
+                createPosting(1, 100, "shift:id=1").build(),
+                createPosting(2, 500, "shift:id=2").build()));
+
+    assertThat(instants.findDoubt()).isPresent();
   }
 
   private static Operation createQuery(String text) {
