@@ -40,6 +40,7 @@ final class BenignDifferences {
   private final Context context;
   private final List<String> reasons = new ArrayList<>();
   private final Set<Resource> repairedKeys = new HashSet<>();
+  private final Set<Cell> cellsWithEffects = new HashSet<>();
 
   /** The differences that were removed because they prove no harm, though they may be one. */
   private final Map<Cell, Judgment.Undecided> doubts = new LinkedHashMap<>();
@@ -89,12 +90,15 @@ final class BenignDifferences {
         continue;
       }
       expiring.add(cell);
-      if (carried
-          && comparison
-              .getSuspect()
-              .listDifferences(comparison.findNearestReference())
-              .contains(cell)
-          && !countsRequests(comparison, cell)) {
+      if (!comparison.getSuspect().listDifferences(comparison.findNearestReference()).contains(cell)) {
+        continue;
+      }
+      if (!comparison.matchesReference()
+          && !context.isDeclared(cell, ResourceDeclaration.Kind.BOOKKEEPING)
+          && healing.mayChangeEffect(cell)) {
+        cellsWithEffects.add(cell);
+        addDoubt(comparison, cell, "a reader's declared effect depends on that until it expires");
+      } else if (carried && !countsRequests(comparison, cell)) {
         addDoubt(comparison, cell, "each write restarts its time to live, so that may last");
       }
     }
@@ -162,7 +166,7 @@ final class BenignDifferences {
   private void removeLimitState(Comparison comparison, TimedLimits limits) {
     reasons.add(0, "Both requests pass a limit that expires within max_staleness");
     comparison.removeDifferences(limits::isLimitState);
-    doubts.keySet().removeIf(limits::isLimitState);
+    doubts.keySet().removeIf(cell -> limits.isLimitState(cell) && !cellsWithEffects.contains(cell));
     limits
         .streamOverwrittenCells()
         .filter(cell -> !repairedKeys.contains(cell.getKey()))

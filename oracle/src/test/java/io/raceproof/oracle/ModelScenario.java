@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,6 +27,7 @@ final class ModelScenario {
   private final Harm expectedHarm;
   private final Map<String, String> seed = new LinkedHashMap<>();
   private final List<Request> requests = new ArrayList<>();
+  private final Map<String, List<Function<ModelClient, String>>> readersByKey = new HashMap<>();
   private final List<ResourceDeclaration> resources = new ArrayList<>();
   private final List<Invariant> invariants = new ArrayList<>();
 
@@ -50,6 +52,11 @@ final class ModelScenario {
 
   Optional<Harm> getExpectedHarm() {
     return Optional.ofNullable(expectedHarm);
+  }
+
+  ModelScenario withReader(String key, Function<ModelClient, String> handler) {
+    readersByKey.put(key, List.of(handler));
+    return this;
   }
 
   ModelScenario withValue(String key, Object value) {
@@ -129,6 +136,7 @@ final class ModelScenario {
                         address.equals("*/charges")))
             .toList();
     ModelLaboratory laboratory = new ModelLaboratory(seed, requests, withPages);
+    readersByKey.forEach(laboratory::setReaders);
     HarmOracle oracle =
         new HarmOracle(
             laboratory.createTrial(ordered, contestedKey),

@@ -103,6 +103,15 @@ public record Healing(Comparison comparison) {
                                         && Probes.haveOtherEffects(first, second))));
   }
 
+  /** Whether a reader's declared effects differ from those after some serial order. */
+  public boolean mayChangeEffect(Cell cell) {
+    Probes probes = new Probes(comparison);
+    return probes
+        .streamProbes(cell)
+        .filter(probe -> !probe.own())
+        .anyMatch(probe -> comparison.streamFullRuns().anyMatch(serial -> probes.haveOtherResults(probe, getSuspectExperiment(), serial.toExperiment(), Probes::haveOtherEffects)));
+  }
+
   /**
    * Whether {@code cell} is a message that its consumer has handled wherever it was published, so
    * that only the consumer's work counts.
