@@ -3,6 +3,7 @@ package io.raceproof.emitter;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.ValueSummary;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -46,13 +47,18 @@ final class TokenCandidates {
     return issued;
   }
 
+  /** A SQL query has several accesses for one row, and any other command one for each key. */
   private static boolean readsExistingData(Event event) {
-    return event.accesses().stream().allMatch(access -> access.type() == AccessType.READ)
-        && event.accesses().stream()
-            .anyMatch(
+    long foundCount =
+        event.accesses().stream()
+            .filter(
                 access ->
                     !access.before().equals(ValueSummary.UNKNOWN)
-                        && !access.before().equals(ValueSummary.ABSENT));
+                        && !access.before().equals(ValueSummary.ABSENT))
+            .count();
+    return event.accesses().stream().allMatch(access -> access.type() == AccessType.READ)
+        && foundCount > 0
+        && (event.operation().protocol() == Protocol.SQL || foundCount == event.accesses().size());
   }
 
   private static void addHashes(Bytes content, List<Long> hashes) {

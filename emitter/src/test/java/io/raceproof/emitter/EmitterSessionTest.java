@@ -196,6 +196,23 @@ class EmitterSessionTest {
     assertThat(session.getLedger().acknowledged()).isEqualTo(2);
   }
 
+  @Test
+  void readThatFindsOnlySomeOfItsKeysStaysHeld() {
+    EventHold hold = () -> false;
+    Event event = SampleEvents.createWrite("grant", clock.readMicros(), 10);
+    List<Access> reads =
+        List.of(ValueSummary.ofNumber(7), ValueSummary.ABSENT).stream()
+            .map(
+                value ->
+                    new Access(event.accesses().get(0).resource(), AccessType.READ, value, value))
+            .toList();
+    emitCommand("MGET account:7 grant:k3Jq8ZpX0vLm4TnB", hold, event.withAccesses(reads));
+    emitCommand("SET grant:k3Jq8ZpX0vLm4TnB 7", hold);
+    advanceMillis(12_000);
+
+    assertThat(session.getLedger().acknowledged()).isZero();
+  }
+
   private void emitRead(String request, EventHold hold) {
     Event event = SampleEvents.createWrite("grant", clock.readMicros(), 10);
     ValueSummary value = ValueSummary.ofNumber(7);

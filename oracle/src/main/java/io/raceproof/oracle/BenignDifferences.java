@@ -90,7 +90,10 @@ final class BenignDifferences {
         continue;
       }
       expiring.add(cell);
-      if (!comparison.getSuspect().listDifferences(comparison.findNearestReference()).contains(cell)) {
+      if (!comparison
+          .getSuspect()
+          .listDifferences(comparison.findNearestReference())
+          .contains(cell)) {
         continue;
       }
       if (!comparison.matchesReference()

@@ -37,7 +37,8 @@ class ExpiringDataTest {
   void clearsALostBidThatAReaderOnlyShows() {
     assertThat(createAuction(/* charges= */ false).judgeAllInterleavings(false))
         .allMatch(
-            judgment -> judgment instanceof Judgment.Harmless || judgment instanceof Judgment.Benign);
+            judgment ->
+                judgment instanceof Judgment.Harmless || judgment instanceof Judgment.Benign);
   }
 
   private static ModelScenario createAuction(boolean charges) {

@@ -109,7 +109,17 @@ public record Healing(Comparison comparison) {
     return probes
         .streamProbes(cell)
         .filter(probe -> !probe.own())
-        .anyMatch(probe -> comparison.streamFullRuns().anyMatch(serial -> probes.haveOtherResults(probe, getSuspectExperiment(), serial.toExperiment(), Probes::haveOtherEffects)));
+        .anyMatch(
+            probe ->
+                comparison
+                    .streamFullRuns()
+                    .anyMatch(
+                        serial ->
+                            probes.haveOtherResults(
+                                probe,
+                                getSuspectExperiment(),
+                                serial.toExperiment(),
+                                Probes::haveOtherEffects)));
   }
 
   /**
