@@ -363,9 +363,17 @@ public record LostWrites(Comparison comparison) {
         .anyMatch(cell -> cell.getKey().equals(key) && alone.getValue(cell) != null);
   }
 
+  /**
+   * Whether {@code cell} ends as after a longest serial order without {@code victim}. A shorter one
+   * proves nothing, since a job that runs alone may find no work and leave the seed.
+   */
   private boolean endsAsWithout(int victim, Cell cell) {
-    return comparison
-        .streamSerialRuns()
-        .anyMatch(run -> !run.hasActor(victim) && run.agreesOn(cell, comparison.getSuspect()));
+    List<List<Integer>> orders =
+        comparison.getTrial().serialOrders().stream()
+            .filter(order -> !order.contains(victim))
+            .toList();
+    return orders.stream()
+        .filter(order -> orders.stream().noneMatch(other -> other.size() > order.size()))
+        .anyMatch(order -> comparison.getSerialRun(order).agreesOn(cell, comparison.getSuspect()));
   }
 }
