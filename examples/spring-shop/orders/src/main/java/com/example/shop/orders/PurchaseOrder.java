@@ -6,6 +6,7 @@ import jakarta.persistence.GenerationType;
 import jakarta.persistence.Id;
 
 @Entity
+@SuppressWarnings("UnusedVariable") // JPA reads the fields.
 class PurchaseOrder {
   @Id
   @GeneratedValue(strategy = GenerationType.IDENTITY)

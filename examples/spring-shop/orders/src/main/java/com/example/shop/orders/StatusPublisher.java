@@ -8,6 +8,7 @@ import org.springframework.kafka.core.KafkaTemplate;
 import org.springframework.stereotype.Component;
 
 @Component
+@SuppressWarnings("FutureReturnValueIgnored") // KafkaTemplate logs a failed send.
 class StatusPublisher {
   private static final String TOPIC = "order-status";
 
