@@ -22,5 +22,5 @@
 | `lamportnotes` | Its runs equal those of a duplicated invoice number | A query that breaks the tie raises a doubt. Readers with equal frames and other statements no longer count as one |
 
   One run of those eight flows then gave no report. The first test for redelivery lost set 2's `procurement`: a repeated purchase passed for the lost one. The serial value must now be that of one request alone.
-- **Still open.** `lamportnotes` is reported in a run of the whole set. The query that breaks the tie was not among its readers there, and the reason was not determined. So are the designs at the end of `docs/harms.md`.
+- **Still open.** [Lost readers](bug-lost-readers.md) caused the report of `lamportnotes` in whole runs. What remains are the designs at the end of `docs/harms.md`.
 - **Test.** "A pool that nothing reads is topped up twice" and its variant with a set, in `SplitScenarios`, and `ToleratedRaceTest`.

@@ -1,5 +1,6 @@
 package io.raceproof.agent.http;
 
+import java.util.Arrays;
 import io.raceproof.agent.memory.BoundedCache;
 import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.event.KeyPattern;
@@ -32,19 +33,25 @@ final class EndpointTree {
     }
   }
 
-  /** Returns {@code path} with its ids replaced by {@link KeyPattern#PLACEHOLDER}. */
-  String generalizePath(String path) {
+  /**
+   * Returns {@code path} with its ids replaced by {@link KeyPattern#PLACEHOLDER}.
+   *
+   * @param routePrefix the start of {@code path} for which the service registered a handler, or the
+   *     empty string. Its positions may have as many words as the first one.
+   */
+  String generalizePath(String path, String routePrefix) {
     String pattern = KeyPattern.inferPattern(path);
     String generalized = generalizedPaths.get(pattern);
-    return generalized == null ? addPattern(pattern) : generalized;
+    return generalized == null ? addPattern(pattern, routePrefix) : generalized;
   }
 
-  private synchronized String addPattern(String pattern) {
+  private synchronized String addPattern(String pattern, String routePrefix) {
+    long routeDepth = Arrays.stream(routePrefix.split("/", -1)).filter(word -> !word.isEmpty()).count();
     String[] segments = pattern.split("/", -1);
     StringBuilder generalized = new StringBuilder();
     Node node = root;
     for (int index = 1; index < Math.min(segments.length, MAX_DEPTH); index++) {
-      String segment = generalizeSegment(node, segments[index]);
+      String segment = generalizeSegment(node, segments[index], index <= routeDepth);
       if (!node.children.containsKey(Hashing.hashText(segment))) {
         nodeCount++;
       }
@@ -55,8 +62,8 @@ final class EndpointTree {
         pattern, generalized.toString(), 2L * (pattern.length() + generalized.length()));
   }
 
-  private String generalizeSegment(Node parent, String segment) {
-    int limit = parent == root ? MAX_FIRST_SEGMENT_COUNT : MAX_SEGMENT_COUNT;
+  private String generalizeSegment(Node parent, String segment, boolean registered) {
+    int limit = parent == root || registered ? MAX_FIRST_SEGMENT_COUNT : MAX_SEGMENT_COUNT;
     boolean full = parent.children.size() >= limit || nodeCount >= MAX_NODE_COUNT;
     if (full && !parent.holdsIds && !parent.children.containsKey(Hashing.hashText(segment))) {
       nodeCount -= parent.countDescendants();

@@ -42,8 +42,8 @@ public record RequestHead(String target, String method, String uri, HeaderCaptur
   }
 
   /** Returns the method and the path with its ids generalized. */
-  String inferEndpoint() {
-    return method + " " + ENDPOINTS.generalizePath(getPath());
+  String inferEndpoint(String routePrefix) {
+    return method + " " + ENDPOINTS.generalizePath(getPath(), routePrefix);
   }
 
   String getPath() {

@@ -48,6 +48,11 @@ public final class ServerExchange implements ContentSource {
 
   /** Starts the entry. The caller activates and ends {@link #getTask()}. */
   public ServerExchange(RequestHead head) {
+    this(head, "");
+  }
+
+  /** {@code routePrefix} is the path for which the service registered the request's handler. */
+  public ServerExchange(RequestHead head, String routePrefix) {
     this.head = head;
     HeaderCapture headers = head.headers();
     String context = headers.getContext();
@@ -55,7 +60,7 @@ public final class ServerExchange implements ContentSource {
     entry =
         Entry.startRequest(
             context,
-            head.inferEndpoint(),
+            head.inferEndpoint(routePrefix),
             head.estimateExchangeBytes(null) + BodyCapture.UNRESERVED_BYTES,
             this::createRedactor);
     requestBody.expectLength(headers.isChunked() ? -1 : Math.max(0, headers.getContentLength()));

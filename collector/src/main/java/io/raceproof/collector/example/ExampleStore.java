@@ -49,6 +49,7 @@ final class ExampleStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(ExampleStore.class);
   private static final String SUFFIX = ".example";
   private static final int MAX_SITE_COUNT = 1 << 16;
+  private static final int MAX_TABLES_PER_SITE = 1024;
 
   private record ExampleFile(
       int formatVersion, List<ExampleSource.Example> examples, List<Trace> traces) {}
@@ -250,8 +251,8 @@ final class ExampleStore {
     List<Entry> entries =
         Objects.requireNonNullElseGet(entriesBySite.remove(example.site().id()), ArrayList::new);
     entriesBySite.put(example.site().id(), entries);
-    Entry replaced =
-        rival == null && entries.size() == MAX_TEMPLATES_PER_SITE ? entries.get(0) : rival;
+    int limit = example.site().keys().table() ? MAX_TABLES_PER_SITE : MAX_TEMPLATES_PER_SITE;
+    Entry replaced = rival == null && entries.size() >= limit ? entries.get(0) : rival;
     removeEntries(entries, entry -> entry.equals(replaced));
     referenceCounts.merge(example.traceId(), 1, Integer::sum);
     entries.add(

@@ -1,5 +1,8 @@
 package io.raceproof.collector.example;
 
+import io.raceproof.protocol.event.Protocol;
+import io.raceproof.protocol.witness.KeyTemplate;
+import org.agrona.collections.LongHashSet;
 import io.raceproof.protocol.batch.AccessCursor;
 import io.raceproof.protocol.batch.AccessSite;
 import io.raceproof.protocol.batch.AccessView;
@@ -24,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * thread.
  */
 final class SiteSampler {
-  /** Ids that are words give a site a pattern per key. */
+  /** Ids that are words give a site a pattern per key. A SQL site has this many for each table. */
   private static final int MAX_PATTERNS_PER_SITE = 16;
 
   private static final int MAX_STATE_COUNT = 1 << 17;
@@ -66,12 +69,14 @@ final class SiteSampler {
 
   private final Long2ObjectHashMap<State> states = new Long2ObjectHashMap<>();
   private final Long2LongHashMap patternCounts = new Long2LongHashMap(0);
+  private final Long2ObjectHashMap<LongHashSet> tableHashesBySite = new Long2ObjectHashMap<>();
   private long resetMicros;
 
   Collection<Sample> selectSamples(BatchSections batch, long nowMicros) {
     if (nowMicros >= resetMicros) {
       states.clear();
       patternCounts.clear();
+      tableHashesBySite.clear();
       resetMicros = nowMicros + RESET_MICROS;
     }
     boolean scanDue = false;
@@ -92,8 +97,14 @@ final class SiteSampler {
   void markCaptured(Trace trace, long dueMicros) {
     for (Event event : trace.events()) {
       for (Access access : event.accesses()) {
-        State state = obtainState(AccessSite.of(event, access));
+        AccessSite site = AccessSite.of(event, access);
+        State state = obtainState(site);
         if (state != null) {
+          if (event.operation().protocol() == Protocol.SQL) {
+            tableHashesBySite
+                .computeIfAbsent(site.siteId(), unused -> new LongHashSet())
+                .add(Hashing.hashText(KeyTemplate.ofTable(access.resource().key()).text()));
+          }
           boolean showsValue = ExampleExtractor.showsValue(access.type(), access.before());
           state.captured |= showsValue || !state.valueSeen;
           state.valueSeen |= showsValue;
@@ -125,12 +136,18 @@ final class SiteSampler {
     return samples.values();
   }
 
+  /** A generic handler reads many tables from one site, and is a reader of each. */
+  private long computePatternLimit(AccessSite site) {
+    LongHashSet tableHashes = tableHashesBySite.get(site.siteId());
+    return MAX_PATTERNS_PER_SITE * (tableHashes == null ? 1L : tableHashes.size());
+  }
+
   private @Nullable State obtainState(AccessSite site) {
     long id = Hashing.combineHashes(site.siteId(), site.patternId());
     State state = states.get(id);
     if (state == null
         && states.size() < MAX_STATE_COUNT
-        && patternCounts.get(site.siteId()) < MAX_PATTERNS_PER_SITE) {
+        && patternCounts.get(site.siteId()) < computePatternLimit(site)) {
       patternCounts.put(site.siteId(), patternCounts.get(site.siteId()) + 1);
       state = new State();
       states.put(id, state);

@@ -189,6 +189,23 @@ class ExampleServiceTest {
   }
 
   @Test
+  void genericHandlerIsAReaderOfEachOfItsTables() throws IOException {
+    Map<String, Trace> tracesByKey = new HashMap<>();
+    for (int index = 0; index < 60; index++) {
+      String key = "t" + (char) ('g' + index / 20) + (char) ('g' + index % 20) + ":id=5";
+      tracesByKey.put(
+          key,
+          startRequest("/entities")
+              .addCommand(Protocol.SQL, AccessType.READ, key, ValueSummary.ofNumber(1), List.of())
+              .store());
+    }
+
+    for (Map.Entry<String, Trace> expected : tracesByKey.entrySet()) {
+      assertThat(findTraces(expected.getKey())).containsExactly(expected.getValue());
+    }
+  }
+
+  @Test
   void offersARecentReadOfTheSameKey() throws IOException {
     Trace first = startRequest("/balance").read("balance:1").store();
     Trace sameKey = startRequest("/balance").read("balance:2").store();
