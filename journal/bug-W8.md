@@ -6,5 +6,5 @@
 - **Fix.** Before a `predicted` report, `SeedInstants` fetches third requests' writes to the keys that only one actor reads. If one actor's value was replaced before the other's was written, or by the same request, the verdict is `inconclusive`.
 - **Failed attempt.** The first fix took an empty answer for no write. After nine minutes in the queue the logs had expired, and the false report returned. If the earlier read took a row lock and is no longer in the logs, the verdict is now `inconclusive`.
 - **Cost.** Up to eight keys per actor are looked up in the collectors' logs for each such proof. A real race that spans such a change waits for a later occurrence. A write by an unwatched process is not seen, nor an expired one if the earlier read took no lock.
-- **Open.** The verdicts' tester, a model, got the false report again with a handover that selects both rows by `till` (2 of 2). The lookup is by key, so it needs a query for a table's writes.
+- **Later.** A handover that selects its rows by another column is in [bug-seed-instants](bug-seed-instants.md).
 - **Test.** `SeedInstantsTest`, and the case `shifts`.

@@ -1,5 +1,6 @@
 package io.raceproof.protocol.witness;
 
+import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Completion;
@@ -23,6 +24,9 @@ public record OperationQuery(long emitterId, long targetHash, @Nullable Operatio
   /** Collectors of earlier releases take this for an emitter without batches. */
   private static final long ALL_WRITERS = 1;
 
+  /** As {@link #ALL_WRITERS}. The halves of the target hash name a table and a column. */
+  private static final long TABLE_WRITERS = 2;
+
   public OperationQuery(long emitterId, long targetHash) {
     this(emitterId, targetHash, null);
   }
@@ -35,6 +39,20 @@ public record OperationQuery(long emitterId, long targetHash, @Nullable Operatio
   /** Selects the writes of {@code resource} by any process. */
   public static OperationQuery ofWrites(Resource resource) {
     return new OperationQuery(ALL_WRITERS, resource.hashKey());
+  }
+
+  /**
+   * Selects the SQL writes by any process that name rows of the table of {@code row} by another
+   * column than {@code row} does, or by none.
+   */
+  public static OperationQuery ofTableWrites(Resource row) {
+    return new OperationQuery(TABLE_WRITERS, hashTableAndColumn(row));
+  }
+
+  private static long hashTableAndColumn(Resource row) {
+    long tableHash = new Resource(row.store(), KeyTemplate.ofTable(row.key()).text(), "").hashKey();
+    long columnHash = Hashing.hashText(row.key().split("=", 2)[0]);
+    return (tableHash << Integer.SIZE) | Integer.toUnsignedLong((int) columnHash);
   }
 
   public static OperationQuery ofRead(Origin origin, Resource resource) {
@@ -52,12 +70,20 @@ public record OperationQuery(long emitterId, long targetHash, @Nullable Operatio
   }
 
   public boolean coversAllEmitters() {
-    return emitterId == ALL_EMITTERS || emitterId == ALL_WRITERS;
+    return emitterId == ALL_EMITTERS || emitterId == ALL_WRITERS || emitterId == TABLE_WRITERS;
   }
 
   public boolean matches(Event event) {
     if (event.operation().completion() != Completion.REPLIED) {
       return false;
+    }
+    if (emitterId == TABLE_WRITERS) {
+      return event.operation().protocol() == Protocol.SQL
+          && event.accesses().stream()
+              .filter(access -> access.type().isWrite())
+              .mapToLong(access -> hashTableAndColumn(access.resource()))
+              .anyMatch(
+                  hash -> hash != targetHash && hash >>> Integer.SIZE == targetHash >>> Integer.SIZE);
     }
     if (coversAllEmitters()) {
       return event.accesses().stream()

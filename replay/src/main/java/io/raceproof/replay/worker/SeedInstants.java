@@ -1,5 +1,8 @@
 package io.raceproof.replay.worker;
 
+import java.util.HashMap;
+import java.util.stream.Stream;
+import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.cluster.OperationSource;
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.Event;
@@ -22,14 +25,30 @@ import java.util.Optional;
  * Checks that the values which different actors read existed at one instant. A seed takes each key
  * from its first read, so it may combine a value that a third request replaced with one that was
  * written only then, such as the old and the new holder of a role.
- *
- * @param actors the recorded traces of a proof's actors
  */
-record SeedInstants(OperationSource operations, List<Trace> actors) {
+final class SeedInstants {
   /** Each key costs a lookup in the collectors' logs. */
   private static final int MAX_KEY_COUNT = 8;
 
+  /** Each lookup of a table's writes returns only the few that precede the last one's. */
+  private static final int MAX_PAGE_COUNT = 4;
+
+  private final OperationSource operations;
+  private final List<Trace> actors;
+  private final Map<Lookup, List<Event>> lookupResults = new HashMap<>();
+
   private record Read(Event event, Resource resource) {}
+
+  private record Lookup(OperationQuery query, long nearMicros) {}
+
+  /** {@code truncated} is whether the interval may hold further writes. */
+  private record TableWrites(List<Event> events, boolean truncated) {}
+
+  /** {@code actors} are the recorded traces of a proof's actors. */
+  SeedInstants(OperationSource operations, List<Trace> actors) {
+    this.operations = operations;
+    this.actors = actors;
+  }
 
   Optional<Verdict> findDoubt() throws IOException {
     List<Read> reads = listExclusiveReads();
@@ -45,7 +64,8 @@ record SeedInstants(OperationSource operations, List<Trace> actors) {
         continue;
       }
       for (Read earlier : earlierReads) {
-        if (releasesLockBefore(earlier, later) && !isRetained(earlier)) {
+        if (releasesLockBefore(earlier, later)
+ && (!isRetained(earlier) || fetchTableWrites(earlier, earlier, later).truncated)) {
           return Optional.of(
               new Verdict.Inconclusive(
                   "A replay reproduced a harm, but the collectors no longer show whether "
@@ -56,9 +76,9 @@ record SeedInstants(OperationSource operations, List<Trace> actors) {
         }
       }
       Optional<Event> source =
-          fetchWrites(later.resource, earlierReads.get(0), later).stream().max(Events.BY_START);
+          fetchWrites(later, earlierReads.get(0), later).stream().max(Events.BY_START);
       for (Read earlier : source.isPresent() ? earlierReads : List.<Read>of()) {
-        if (fetchWrites(earlier.resource, earlier, later).stream()
+        if (fetchWrites(earlier, earlier, later).stream()
             .anyMatch(write -> precedesOrAccompanies(write, source.get()))) {
           return Optional.of(
               new Verdict.Inconclusive(
@@ -78,19 +98,27 @@ record SeedInstants(OperationSource operations, List<Trace> actors) {
    * A request that changes both keys would have waited for that lock, and so ordered the actors.
    */
   private boolean releasesLockBefore(Read earlier, Read later) {
-    List<Event> commands =
-        actors.stream()
-            .filter(actor -> actor.traceId() == getTraceId(earlier.event))
-            .flatMap(actor -> actor.events().stream())
-            .filter(event -> event.kind() == EventKind.COMMAND)
-            .toList();
-    return commands.stream()
-            .filter(Events::isWrite)
-            .allMatch(write -> write.position().startMicros() < later.event.position().endMicros())
+    List<Event> commands = listCommands(earlier);
+    return endsWritesBefore(earlier, later)
         && StoreDrivers.findStoreDriver(earlier.event.operation().protocol()).stream()
             .flatMap(driver -> driver.listLatentAccesses(earlier.event, commands).stream())
             .anyMatch(
                 access -> access.type().isWrite() && access.resource().overlaps(earlier.resource));
+  }
+
+  private boolean endsWritesBefore(Read earlier, Read later) {
+    return listCommands(earlier).stream()
+        .filter(Events::isWrite)
+        .allMatch(write -> write.position().startMicros() < later.event.position().endMicros());
+  }
+
+  /** Lists the commands of the actor that made {@code read}. */
+  private List<Event> listCommands(Read read) {
+    return actors.stream()
+        .filter(actor -> actor.traceId() == getTraceId(read.event))
+        .flatMap(actor -> actor.events().stream())
+        .filter(event -> event.kind() == EventKind.COMMAND)
+        .toList();
   }
 
   /** A job may wait in the queue for longer than the logs' retention. */
@@ -134,21 +162,59 @@ record SeedInstants(OperationSource operations, List<Trace> actors) {
   }
 
   /**
-   * Returns third requests' writes to {@code resource} between the two reads. A write that waited
-   * for a lock may have started before {@code earlier}.
+   * Returns third requests' writes between the two reads that may change what {@code target} reads.
+   * A write that waited for a lock may have started before {@code earlier}. One that names its rows
+   * by another column may concern other rows, so it counts only if it can have ordered the actors.
    */
-  private List<Event> fetchWrites(Resource resource, Read earlier, Read later) throws IOException {
-    return operations
-        .findOperations(OperationQuery.ofWrites(resource), later.event.position().endMicros())
-        .stream()
+  private List<Event> fetchWrites(Read target, Read earlier, Read later) throws IOException {
+    Stream<Event> keyWrites =
+        fetchEvents(OperationQuery.ofWrites(target.resource), later.event.position().endMicros())
+            .stream()
+            .filter(
+                write ->
+                    write.accesses().stream()
+                        .anyMatch(
+                            access ->
+                                access.type().isWrite()
+                                    && access.resource().overlaps(target.resource)));
+    Stream<Event> tableWrites =
+        endsWritesBefore(earlier, later)
+            ? fetchTableWrites(target, earlier, later).events.stream()
+            : Stream.empty();
+    return Stream.concat(keyWrites, tableWrites.filter(write -> mayChangeResult(write, target)))
         .filter(write -> actors.stream().noneMatch(actor -> actor.traceId() == getTraceId(write)))
         .filter(write -> write.position().endMicros() > earlier.event.position().startMicros())
-        .filter(
-            write ->
-                write.accesses().stream()
-                    .anyMatch(
-                        access -> access.type().isWrite() && access.resource().overlaps(resource)))
         .toList();
+  }
+
+  private TableWrites fetchTableWrites(Read target, Read earlier, Read later) throws IOException {
+    List<Event> writes = new ArrayList<>();
+    boolean truncated = target.event.operation().protocol() == Protocol.SQL;
+    long nearMicros = later.event.position().endMicros();
+    for (int pageCount = 0; truncated && pageCount < MAX_PAGE_COUNT; pageCount++) {
+      List<Event> page = fetchEvents(OperationQuery.ofTableWrites(target.resource), nearMicros);
+      writes.addAll(page);
+      nearMicros =
+          page.stream().mapToLong(write -> write.position().startMicros()).min().orElse(Long.MIN_VALUE);
+      truncated = nearMicros > earlier.event.position().startMicros();
+    }
+    return new TableWrites(writes, truncated);
+  }
+
+  private static boolean mayChangeResult(Event write, Read read) {
+    return StoreDrivers.findStoreDriver(read.event.operation().protocol())
+        .filter(driver -> driver.mayChangeResult(write, read.event, read.resource))
+        .isPresent();
+  }
+
+  private List<Event> fetchEvents(OperationQuery query, long nearMicros) throws IOException {
+    Lookup lookup = new Lookup(query, nearMicros);
+    List<Event> events = lookupResults.get(lookup);
+    if (events == null) {
+      events = operations.findOperations(query, nearMicros);
+      lookupResults.put(lookup, events);
+    }
+    return events;
   }
 
   private static long getTraceId(Event event) {

@@ -2,6 +2,9 @@ package io.raceproof.replay.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.raceproof.stores.sql.model.SqlTemplate;
+import io.raceproof.stores.sql.model.SqlDialect;
+import io.raceproof.replay.plan.Events;
 import io.raceproof.protocol.cluster.OperationSource;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Completion;
@@ -14,11 +17,9 @@ import io.raceproof.stores.sql.model.SqlRequest;
 import io.raceproof.stores.sql.model.SqlResult;
 import io.raceproof.stores.sql.model.SqlSession;
 import io.raceproof.stores.sql.model.SqlStatement;
-import io.raceproof.testsupport.KnownBug;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -60,43 +61,67 @@ class SeedInstantsTest {
   @CsvSource({"FOR UPDATE, false, true", "FOR UPDATE, true, false", "'', false, false"})
   void doubtsALockingReadThatTheLogsNoLongerHold(
       String lockClause, boolean retained, boolean doubted) throws IOException {
-    List<Event> events = new ArrayList<>(createPosting(1, 100, "shift:1").build().events());
-    Event read =
-        events
-            .get(1)
-            .withOperation(createQuery("SELECT is_open FROM shift WHERE id = 1 " + lockClause));
-    events.set(1, read);
+    Trace posting = createSqlPosting(1, 100, lockClause);
+    Event read = posting.events().get(1);
     SeedInstants instants =
         new SeedInstants(
             (query, nearMicros) -> retained && query.matches(read) ? List.of(read) : List.of(),
-            List.of(new Trace(1, events), createPosting(2, 500, "shift:2").build()));
+            List.of(posting, createPosting(2, 500, "shift:2").build()));
 
     assertThat(instants.findDoubt().isPresent()).isEqualTo(doubted);
   }
 
-  @Test
-  @KnownBug("seed-instants")
-  void doubtsValuesThatAWriteByAnotherColumnSeparated() throws IOException {
-    Event handover =
-        createWrite(3, 300, "shift:till=7")
-            .withOperation(createQuery("UPDATE shift SET is_open = NOT is_open WHERE till = 7"));
-    SeedInstants instants =
-        new SeedInstants(
-            (query, nearMicros) -> query.matches(handover) ? List.of(handover) : List.of(),
-            List.of(
-                createPosting(1, 100, "shift:id=1").build(),
-                createPosting(2, 500, "shift:id=2").build()));
+  /** The writes of {@code noteCount} follow the handover, and change no column that is read. */
+  @ParameterizedTest
+  @CsvSource({
+    "UPDATE shift SET is_open = NOT is_open WHERE till = 7, shift:till=7, FOR UPDATE, 0, true",
+    "UPDATE shift SET is_open = NOT is_open WHERE till = 7, shift:till=7, '', 0, true",
+    "UPDATE shift SET is_open = NOT is_open WHERE till = 7, shift:till=7, '', 9, true",
+    "UPDATE shift SET is_open = NOT is_open WHERE till = 7, shift:till=7, FOR UPDATE, 40, true",
+    "UPDATE shift SET is_open = NOT is_open, shift:*, FOR UPDATE, 0, true",
+    "UPDATE shift SET is_open = false WHERE id = 3 AND till = 7, shift:till=7, FOR UPDATE, 0, false",
+    "UPDATE desk SET is_open = NOT is_open WHERE till = 7, desk:till=7, FOR UPDATE, 9, false",
+    "UPDATE desk SET is_open = NOT is_open WHERE till = 7, desk:till=7, '', 40, false"
+  })
+  void doubtsValuesThatAWriteByAnotherColumnSeparated(
+      String handover, String key, String lockClause, int noteCount, boolean doubted)
+      throws IOException {
+    List<Trace> actors =
+        List.of(createSqlPosting(1, 100, lockClause), createSqlPosting(2, 500, lockClause));
+    List<Event> events = new ArrayList<>(actors.get(0).events());
+    events.add(createWrite(3, 300, key).withOperation(createQuery(handover)));
+    for (int index = 0; index < noteCount; index++) {
+      events.add(
+          createWrite(4 + index, 400 + index, "shift:till=7")
+              .withOperation(createQuery("UPDATE shift SET note = 1 WHERE till = 7")));
+    }
+    OperationSource log =
+        (query, nearMicros) ->
+            events.stream()
+                .filter(event -> query.matches(event) && event.position().startMicros() < nearMicros)
+                .sorted(Events.BY_START.reversed())
+                .limit(4)
+                .toList();
 
-    assertThat(instants.findDoubt()).isPresent();
+    assertThat(new SeedInstants(log, actors).findDoubt().isPresent()).isEqualTo(doubted);
+  }
+
+  private static Trace createSqlPosting(long id, long micros, String lockClause) {
+    List<Event> events =
+        new ArrayList<>(createPosting(id, micros, "shift:id=" + id).build().events());
+    String text = "SELECT is_open FROM shift WHERE id = " + id + " " + lockClause;
+    events.set(1, events.get(1).withOperation(createQuery(text)));
+    return new Trace(id, events);
   }
 
   private static Operation createQuery(String text) {
+    SqlTemplate template = SqlTemplate.of(text, SqlDialect.POSTGRESQL);
     return new Operation(
         Protocol.SQL,
         "",
-        new SqlRequest(SqlRequest.Kind.EXECUTE, List.of(new SqlStatement(text, List.of())))
+        new SqlRequest(SqlRequest.Kind.EXECUTE, List.of(new SqlStatement(template.text(), template.slots())))
             .toBytes(),
-        SqlResult.encodeAll(List.of(SqlResult.ofUpdateCount(0))),
+        SqlResult.encodeAll(List.of(SqlResult.ofUpdateCount(1))),
         Completion.REPLIED,
         new SqlSession(new SqlSession.Server("", "", "", List.of(), 0), 1, false).toBytes());
   }

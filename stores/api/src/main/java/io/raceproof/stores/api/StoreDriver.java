@@ -60,6 +60,14 @@ public interface StoreDriver extends ServerDriver {
   /** Returns the arguments of {@code command} that the server looks up or compares. */
   List<String> listTestedValues(Event command);
 
+  /**
+   * Whether {@code write} may change what {@code read} gets from {@code key}, although its accesses
+   * name other keys.
+   */
+  default boolean mayChangeResult(Event write, Event read, Resource key) {
+    return false;
+  }
+
   /** Returns the fields by which {@code query} sorts its result, the most significant first. */
   default List<String> listSortFields(Event query) {
     return List.of();

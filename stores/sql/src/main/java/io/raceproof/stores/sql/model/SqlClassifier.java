@@ -71,6 +71,48 @@ public final class SqlClassifier {
     return List.copyOf(accesses);
   }
 
+  /** Whether neither the filters, the columns nor the returned rows exclude such a change. */
+  public static boolean mayChangeResult(Execution write, Execution query) {
+    StatementModel model = write.model();
+    List<TableScan> scans = query.model().scans();
+    for (int scanIndex = 0; scanIndex < scans.size(); scanIndex++) {
+      TableScan scan = scans.get(scanIndex);
+      if (!scan.table().equals(model.getTarget().table())) {
+        continue;
+      }
+      Set<String> rowKeys = listReturnedKeys(query, scanIndex);
+      boolean mayAddRow =
+          model.kind().isInsert() || scan.filterColumns().stream().anyMatch(model::assignsColumn);
+      for (Map<String, SqlValue> equalities : SqlKeys.listEqualities(scan, query.statement())) {
+        Read read = new Read(scan, SqlKeys.filterSelective(equalities), new RowKeyFilter(Set.of()));
+        if (listTargetRows(write).stream()
+            .map(SqlKeys::filterSelective)
+            .filter(row -> mayAddRow || !namesOtherRow(scan.table(), row, rowKeys))
+            .anyMatch(row -> read.isAffectedBy(model, row, Set.of()))) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Whether {@code rowKeys} show a column of {@code row}, and only other values in it. */
+  private static boolean namesOtherRow(
+      String table, Map<String, SqlValue> row, Set<String> rowKeys) {
+    return row.entrySet().stream()
+        .anyMatch(
+            term ->
+                rowKeys.stream().anyMatch(key -> key.startsWith(table + ":" + term.getKey() + "="))
+                    && !rowKeys.contains(SqlKeys.formatKey(table, Map.ofEntries(term))));
+  }
+
+  /** Returns the known values of the rows that {@code write} inserts or selects. */
+  private static List<Map<String, SqlValue>> listTargetRows(Execution write) {
+    return write.model().kind().isInsert()
+        ? write.listInsertedRows()
+        : SqlKeys.listEqualities(write.model().getTarget(), write.statement());
+  }
+
   private void addWrites(
       Execution write, AccessType type, Set<Access> accesses, Consumer<String> unwatched) {
     Set<String> keys = listWrittenKeys(write);
@@ -206,10 +248,7 @@ public final class SqlClassifier {
     StatementModel model = write.model();
     String table = model.getTarget().table();
     Set<String> keys = new LinkedHashSet<>();
-    for (Map<String, SqlValue> values :
-        model.kind().isInsert()
-            ? write.listInsertedRows()
-            : SqlKeys.listEqualities(model.getTarget(), write.statement())) {
+    for (Map<String, SqlValue> values : listTargetRows(write)) {
       Map<String, SqlValue> row = SqlKeys.filterSelective(values);
       if (row.isEmpty() || !model.kind().isInsert()) {
         keys.add(SqlKeys.formatKey(table, row));

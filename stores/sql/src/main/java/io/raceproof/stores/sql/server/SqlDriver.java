@@ -1,5 +1,6 @@
 package io.raceproof.stores.sql.server;
 
+import io.raceproof.stores.sql.model.SqlClassifier;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.Completion;
@@ -174,6 +175,17 @@ public final class SqlDriver implements StoreDriver {
           .forEach(index -> tested.add(values.get(index).text()));
     }
     return tested;
+  }
+
+  @Override
+  public boolean mayChangeResult(Event write, Event read, Resource key) {
+    List<Execution> queries = BoundStatement.decodeExecutions(read.operation());
+    return BoundStatement.decodeExecutions(write.operation()).stream()
+        .filter(change -> change.model().kind().isWrite() && change.result().hasAffectedRows())
+        .filter(change -> change.model().getTarget().table().equals(SqlKeys.getTable(key.key())))
+        .anyMatch(
+            change ->
+                queries.stream().anyMatch(query -> SqlClassifier.mayChangeResult(change, query)));
   }
 
   @Override
