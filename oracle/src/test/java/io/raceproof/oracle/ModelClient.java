@@ -208,6 +208,22 @@ final class ModelClient {
                 }));
   }
 
+  /**
+   * Applies {@code expression} as a SQL update. A {@code guarded} one matches no row if the value
+   * would not change.
+   */
+  void updateValue(String name, Function<String, String> expression, boolean guarded) {
+    execute(
+        name,
+        "UPDATE",
+        () -> {
+          String updated = expression.apply(store.getValue(name));
+          return guarded && updated.equals(store.getValue(name))
+              ? new Result(AccessType.FAILED_CLAIM, "0")
+              : write(name, updated, guarded ? AccessType.CLAIM : AccessType.UPDATE, "1");
+        });
+  }
+
   void append(String key, String value) {
     execute(
         key,

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,15 +26,7 @@ class ToleratedRaceTest {
   @CsvSource({"capped, false", "proportional, true", "threshold, true"})
   void exceededLimitIsDoubtedIfAnEffectIsCappedAtIt(String billing, boolean reported) {
     ModelLaboratory laboratory =
-        createLaboratory(
-            Map.of("views:c7", "999"),
-            (client, user) -> {
-              if (client.getNumber("views:c7") >= 1000) {
-                return "default";
-              }
-              client.increment("views:c7", 1);
-              return "sponsored";
-            });
+        createLaboratory(Map.of("views:c7", "999"), ToleratedRaceTest::serveAdvertisement);
     setReader(
         laboratory,
         "views:c7",
@@ -355,9 +348,20 @@ class ToleratedRaceTest {
     assertVerdict(laboratory, List.of(), reported);
   }
 
-  @Test
-  @KnownBug("saturating-counter")
-  void saturatingCounterIsDoubtedIfItsAnswerIsATrueSubtotal() {
+  @ParameterizedTest
+  @CsvSource({
+    "script, subtotal, false, false",
+    "clamp, subtotal, false, false",
+    "clamp, subtotal, true, false",
+    "clamp, ok, false, false",
+    "clamp, ok, true, false",
+    "guard, subtotal, true, false",
+    "clamp, amount, false, true",
+    "script, ok, false, true",
+    "guard, ok, true, true"
+  })
+  void saturatingCounterIsDoubtedUnlessItsAnswerClaimsTheChange(
+      String write, String answer, boolean setsFlag, boolean reported) {
     ModelScenario.Request request =
         new ModelScenario.Request(
             "/plus?account=c7",
@@ -365,17 +369,47 @@ class ToleratedRaceTest {
               if (client.getNumber("quantity:c7") >= 10) {
                 return "{\"error\":\"limit\"}";
               }
-              client.evaluate(
-                  "quantity:c7",
-                  "add",
-                  count -> Long.toString(Math.min(10, Long.parseLong(count) + 1)));
-              return "{\"subtotal\":" + 250 * client.getNumber("quantity:c7") + "}";
+              Function<String, String> addition =
+                  count -> Long.toString(Math.min(10, Long.parseLong(count) + 1));
+              if (write.equals("script")) {
+                client.evaluate("quantity:c7", "add", addition);
+              } else {
+                client.updateValue("quantity:c7", addition, write.equals("guard"));
+              }
+              if (setsFlag) {
+                client.set("dirty:c7", "yes");
+              }
+              return switch (answer) {
+                case "subtotal" -> "{\"subtotal\":" + 250 * client.getNumber("quantity:c7") + "}";
+                case "amount" -> "{\"added\":1}";
+                default -> "ok";
+              };
             });
+    Supplier<ModelLaboratory> laboratory =
+        () -> new ModelLaboratory(Map.of("quantity:c7", "9"), List.of(request, request), false);
+    ResourceDeclaration business =
+        new ResourceDeclaration(new Glob("quantity:*"), ResourceDeclaration.Kind.BUSINESS);
 
-    assertVerdict(
-        new ModelLaboratory(Map.of("quantity:c7", "9"), List.of(request, request), false),
-        List.of(),
-        /* reported= */ false);
+    assertVerdict(laboratory.get(), List.of(), reported);
+    assertVerdict(laboratory.get(), List.of(business), /* reported= */ true);
+  }
+
+  /** Only its owner's intent makes this limit soft, so its runs are those of an exceeded limit. */
+  @Test
+  @KnownBug("tolerated-races")
+  void softLimitThatNoCodeCapsIsDoubted() {
+    ModelLaboratory laboratory =
+        createLaboratory(Map.of("views:c7", "999"), ToleratedRaceTest::serveAdvertisement);
+
+    assertVerdict(laboratory, List.of(), /* reported= */ false);
+  }
+
+  private static String serveAdvertisement(ModelClient client, String user) {
+    if (client.getNumber("views:c7") >= 1000) {
+      return "default";
+    }
+    client.increment("views:c7", 1);
+    return "sponsored";
   }
 
   private static List<String> parseElements(String list) {

@@ -1,9 +1,9 @@
 package io.raceproof.agent.http;
 
-import java.util.Arrays;
 import io.raceproof.agent.memory.BoundedCache;
 import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.event.KeyPattern;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -46,7 +46,8 @@ final class EndpointTree {
   }
 
   private synchronized String addPattern(String pattern, String routePrefix) {
-    long routeDepth = Arrays.stream(routePrefix.split("/", -1)).filter(word -> !word.isEmpty()).count();
+    long routeDepth =
+        Arrays.stream(routePrefix.split("/", -1)).filter(word -> !word.isEmpty()).count();
     String[] segments = pattern.split("/", -1);
     StringBuilder generalized = new StringBuilder();
     Node node = root;

@@ -1,8 +1,5 @@
 package io.raceproof.collector.example;
 
-import io.raceproof.protocol.event.Protocol;
-import io.raceproof.protocol.witness.KeyTemplate;
-import org.agrona.collections.LongHashSet;
 import io.raceproof.protocol.batch.AccessCursor;
 import io.raceproof.protocol.batch.AccessSite;
 import io.raceproof.protocol.batch.AccessView;
@@ -10,7 +7,9 @@ import io.raceproof.protocol.batch.BatchSections;
 import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Trace;
+import io.raceproof.protocol.witness.KeyTemplate;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -19,6 +18,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -9,6 +9,7 @@ import io.raceproof.oracle.outcome.Cell;
 import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.oracle.outcome.Tokens;
 import io.raceproof.protocol.config.ResourceDeclaration;
+import io.raceproof.protocol.event.AccessType;
 import java.math.BigDecimal;
 import java.util.Comparator;
 import java.util.List;
@@ -162,7 +163,7 @@ public record UnappliedAmounts(Comparison raw) {
     if (samePath
         && refusedSerially
         && appliesAllAmounts(amounts, before, serial)
-        && !returnsOnlyStoredValue(amounts)) {
+        && claimsChange(amounts)) {
       return violation.withConsequence(
           "More is handed out than exists, and the store does not show it.");
     }
@@ -174,35 +175,39 @@ public record UnappliedAmounts(Comparison raw) {
   }
 
   /**
-   * Whether the actor changes only the number's key, and its answer holds the stored value and no
-   * amount. That answer is true of a counter that saturates, and nothing else shows a handout.
+   * Whether the answer claims a change that is missing. A counter that saturates has the cells of a
+   * clamped debit, so acceptance alone is no such claim. The answer must hold the amount, or hide
+   * that the store refused the write, which an answer that follows the number does not.
    */
-  private boolean returnsOnlyStoredValue(Amounts amounts) {
-    Cell cell = amounts.cell();
-    Observation alone = raw.getSoloRun(amounts.actor());
+  private boolean claimsChange(Amounts amounts) {
     Behavior actual = raw.getSuspect().getBehavior(amounts.actor());
-    List<String> names =
-        amounts.observeWithOffset(alone).stream()
-            .flatMap(
-                run ->
-                    actual.answer().keySet().stream()
-                        .filter(
-                            name ->
-                                holdsValue(run, amounts, name)
-                                    && holdsValue(raw.getSuspect(), amounts, name)))
-            .toList();
-    return !names.isEmpty()
-        && alone.listDifferences(raw.getSeed()).stream()
-            .allMatch(other -> other.getKey().equals(cell.getKey()))
-        && actual.answer().keySet().stream()
-            .filter(name -> !names.contains(name))
-            .noneMatch(name -> hasAmount(actual, name, amounts.findSoloDelta().orElseThrow()));
+    List<String> derivedNames = listDerivedPositions(amounts);
+    return (derivedNames.isEmpty() && isRefusedByStore(amounts))
+        || actual.answer().keySet().stream()
+            .filter(name -> !derivedNames.contains(name))
+            .anyMatch(name -> hasAmount(actual, name, amounts.findSoloDelta().orElseThrow()));
   }
 
-  private static boolean holdsValue(Observation run, Amounts amounts, String name) {
-    return Tokens.parseNumber(run.getBehavior(amounts.actor()).answer().get(name))
-        .flatMap(number -> run.findNumber(amounts.cell()).map(number::compareTo))
-        .equals(Optional.of(0));
+  /** Lists the positions of the answer that change with the initial number, apart from noise. */
+  private List<String> listDerivedPositions(Amounts amounts) {
+    int actor = amounts.actor();
+    Observation alone = raw.getSoloRun(actor);
+    List<String> noise =
+        maskRun(alone).getBehavior(actor).listAnswerDifferences(alone.getBehavior(actor));
+    return amounts.observeWithOffset(alone).stream()
+        .flatMap(
+            run -> run.getBehavior(actor).listAnswerDifferences(alone.getBehavior(actor)).stream())
+        .filter(name -> !noise.contains(name))
+        .toList();
+  }
+
+  private boolean isRefusedByStore(Amounts amounts) {
+    int actor = amounts.actor();
+    return raw.getSuspect().getBehavior(actor).hasOtherScriptResult(raw.getSoloBehavior(actor))
+        || raw.getSuspect()
+            .streamAccesses(amounts.cell())
+            .anyMatch(
+                write -> write.getActor() == actor && write.getType() == AccessType.FAILED_CLAIM);
   }
 
   /** Whether {@code serial} applies the actor's amount too if the seed has enough for it. */

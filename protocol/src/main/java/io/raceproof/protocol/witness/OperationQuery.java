@@ -1,12 +1,12 @@
 package io.raceproof.protocol.witness;
 
-import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Origin;
+import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.http.RecordedRequest;
 import org.jspecify.annotations.Nullable;
@@ -83,7 +83,8 @@ public record OperationQuery(long emitterId, long targetHash, @Nullable Operatio
               .filter(access -> access.type().isWrite())
               .mapToLong(access -> hashTableAndColumn(access.resource()))
               .anyMatch(
-                  hash -> hash != targetHash && hash >>> Integer.SIZE == targetHash >>> Integer.SIZE);
+                  hash ->
+                      hash != targetHash && hash >>> Integer.SIZE == targetHash >>> Integer.SIZE);
     }
     if (coversAllEmitters()) {
       return event.accesses().stream()

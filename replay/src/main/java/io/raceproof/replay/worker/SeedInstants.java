@@ -1,12 +1,10 @@
 package io.raceproof.replay.worker;
 
-import java.util.HashMap;
-import java.util.stream.Stream;
-import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.cluster.OperationSource;
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.finding.Verdict;
@@ -16,10 +14,12 @@ import io.raceproof.stores.api.StoreDrivers;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Checks that the values which different actors read existed at one instant. A seed takes each key
@@ -65,7 +65,7 @@ final class SeedInstants {
       }
       for (Read earlier : earlierReads) {
         if (releasesLockBefore(earlier, later)
- && (!isRetained(earlier) || fetchTableWrites(earlier, earlier, later).truncated)) {
+            && (!isRetained(earlier) || fetchTableWrites(earlier, earlier, later).truncated)) {
           return Optional.of(
               new Verdict.Inconclusive(
                   "A replay reproduced a harm, but the collectors no longer show whether "
@@ -195,7 +195,10 @@ final class SeedInstants {
       List<Event> page = fetchEvents(OperationQuery.ofTableWrites(target.resource), nearMicros);
       writes.addAll(page);
       nearMicros =
-          page.stream().mapToLong(write -> write.position().startMicros()).min().orElse(Long.MIN_VALUE);
+          page.stream()
+              .mapToLong(write -> write.position().startMicros())
+              .min()
+              .orElse(Long.MIN_VALUE);
       truncated = nearMicros > earlier.event.position().startMicros();
     }
     return new TableWrites(writes, truncated);

@@ -2,9 +2,6 @@ package io.raceproof.replay.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.raceproof.stores.sql.model.SqlTemplate;
-import io.raceproof.stores.sql.model.SqlDialect;
-import io.raceproof.replay.plan.Events;
 import io.raceproof.protocol.cluster.OperationSource;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Completion;
@@ -12,11 +9,14 @@ import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Trace;
+import io.raceproof.replay.plan.Events;
 import io.raceproof.replay.plan.TraceBuilder;
+import io.raceproof.stores.sql.model.SqlDialect;
 import io.raceproof.stores.sql.model.SqlRequest;
 import io.raceproof.stores.sql.model.SqlResult;
 import io.raceproof.stores.sql.model.SqlSession;
 import io.raceproof.stores.sql.model.SqlStatement;
+import io.raceproof.stores.sql.model.SqlTemplate;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -98,7 +98,8 @@ class SeedInstantsTest {
     OperationSource log =
         (query, nearMicros) ->
             events.stream()
-                .filter(event -> query.matches(event) && event.position().startMicros() < nearMicros)
+                .filter(
+                    event -> query.matches(event) && event.position().startMicros() < nearMicros)
                 .sorted(Events.BY_START.reversed())
                 .limit(4)
                 .toList();
@@ -119,7 +120,9 @@ class SeedInstantsTest {
     return new Operation(
         Protocol.SQL,
         "",
-        new SqlRequest(SqlRequest.Kind.EXECUTE, List.of(new SqlStatement(template.text(), template.slots())))
+        new SqlRequest(
+                SqlRequest.Kind.EXECUTE,
+                List.of(new SqlStatement(template.text(), template.slots())))
             .toBytes(),
         SqlResult.encodeAll(List.of(SqlResult.ofUpdateCount(1))),
         Completion.REPLIED,

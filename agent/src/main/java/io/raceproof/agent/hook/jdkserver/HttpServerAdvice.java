@@ -46,7 +46,8 @@ final class HttpServerAdvice {
                 ":" + http.getLocalAddress().getPort(),
                 http.getRequestMethod(),
                 RequestHead.formatUri(uri.getRawPath(), uri.getRawQuery()),
-                HeaderCapture.of(http.getRequestHeaders())), http.getHttpContext().getPath());
+                HeaderCapture.of(http.getRequestHeaders())),
+            http.getHttpContext().getPath());
     return new Handling(
         ObservedExchange.observeStreams(exchange, http.getRequestBody(), http.getResponseBody()),
         Tracer.activate(exchange.getTask()));

@@ -1,6 +1,5 @@
 package io.raceproof.stores.sql.server;
 
-import io.raceproof.stores.sql.model.SqlClassifier;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.Completion;
@@ -17,6 +16,7 @@ import io.raceproof.stores.api.StoreEnvironment;
 import io.raceproof.stores.api.ValueRewriter;
 import io.raceproof.stores.sql.model.Execution;
 import io.raceproof.stores.sql.model.SchemaConstraints;
+import io.raceproof.stores.sql.model.SqlClassifier;
 import io.raceproof.stores.sql.model.SqlIdentity;
 import io.raceproof.stores.sql.model.SqlKeys;
 import io.raceproof.stores.sql.model.SqlRequest;
