@@ -1,5 +1,6 @@
 package io.raceproof.stores.redis.server;
 
+import java.util.Objects;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.stores.redis.model.Cell;
 import io.raceproof.stores.redis.model.KeyEffect;
@@ -43,6 +44,9 @@ final class SeedDerivation {
             .filter(observation -> !cut.excludes(observation.command, observation.effect))
             .toList();
     groupByKey(observations).forEach(derivation::applyLeadingReads);
+    groupByKey(observations)
+        .values()
+        .forEach(group -> derivation.applyLastAttempt(group.get(0), observations));
     observations.forEach(derivation::applyObservation);
     long cutMicros = replayed.isEmpty() ? 0 : replayed.get(0).event().position().startMicros();
     groupByKey(
@@ -78,6 +82,31 @@ final class SeedDerivation {
     new ArrayDeque<>(readsByTrace.values())
         .descendingIterator()
         .forEachRemaining(reads -> reads.forEach(getHistory(key)::applyEffect));
+  }
+
+  /**
+   * A request that keeps undoing and repeating the increment {@code first} waits for a holder, which
+   * may be outside the replay. As for a contended claim, the cut is at its last attempt.
+   */
+  private void applyLastAttempt(Observation first, List<Observation> observations) {
+    if (!first.incrementsCellOf(first)) {
+      return;
+    }
+    List<Observation> increments =
+        observations.stream()
+            .dropWhile(observation -> !observation.equals(first))
+            .filter(observation -> observation.command.getTraceId() == first.command.getTraceId())
+            .takeWhile(observation -> observation.incrementsCellOf(first))
+            .toList();
+    int index = 0;
+    while (index + 2 < increments.size()
+        && increments.get(index + 1).revertsIncrementOf(first)
+        && increments.get(index + 2).repeatsCommandOf(first)) {
+      index += 2;
+    }
+    if (index > 0 && increments.get(index).effect instanceof KeyEffect.CellAccess last) {
+      getHistory(first.getKey()).applyEffect(convertToRead(last, last.before()));
+    }
   }
 
   private void applyObservation(Observation observation) {
@@ -160,6 +189,34 @@ final class SeedDerivation {
   private record Observation(RedisEvent command, KeyEffect effect) {
     DatabaseKey getKey() {
       return command.qualifyKey(effect.key());
+    }
+
+    boolean incrementsCellOf(Observation other) {
+      return effect instanceof KeyEffect.CellAccess access
+          && access.type() == AccessType.INCREMENT
+          && getKey().equals(other.getKey())
+          && other.effect instanceof KeyEffect.CellAccess otherAccess
+          && Objects.equals(access.field(), otherAccess.field());
+    }
+
+    boolean repeatsCommandOf(Observation other) {
+      return command.event().site().equals(other.command.event().site())
+          && command.event().operation().request().equals(other.command.event().operation().request());
+    }
+
+    boolean revertsIncrementOf(Observation other) {
+      return computeDelta() != 0 && computeDelta() == -other.computeDelta();
+    }
+
+    /** Returns 0 unless the cell holds a known integer before and after. */
+    private long computeDelta() {
+      try {
+        return effect instanceof KeyEffect.CellAccess access
+            ? Long.parseLong(access.after().value().toUtf8()) - Long.parseLong(access.before().value().toUtf8())
+            : 0;
+      } catch (NumberFormatException e) {
+        return 0;
+      }
     }
 
     boolean isWrite() {

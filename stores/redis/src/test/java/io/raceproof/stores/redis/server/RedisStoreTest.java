@@ -179,6 +179,36 @@ class RedisStoreTest {
   }
 
   @Test
+  void seedsACounterLockAsItsLastAttemptFoundIt() throws IOException {
+    client.sendCommand("INCR guard");
+    client.recordCommand("INCR guard");
+    client.recordCommand("DECR guard");
+    client.sendCommand("DECR guard");
+    client.recordCommand("INCR guard");
+    client.recordCommand("GET total");
+    client.recordCommand("DECR guard");
+
+    resetToRecording();
+    assertThat(client.sendCommand("INCR guard")).isEqualTo("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"INCR count", "DECRBY count 2", "SET item 1;DECR count"})
+  void seedsARepeatedIncrementThatIsNoRetryAsItsFirstCommandFoundIt(String commandsBetween)
+      throws IOException {
+    client.sendCommand("SET count 5");
+    client.recordCommand("INCR count");
+    for (String command : commandsBetween.split(";", -1)) {
+      client.recordCommand(command);
+    }
+    client.sendCommand("SET count 50");
+    client.recordCommand("INCR count");
+
+    resetToRecording();
+    assertThat(client.sendCommand("GET count")).isEqualTo("5");
+  }
+
+  @Test
   void findsOnlyTheLeaseThatElapsed() throws IOException {
     client.recordCommand("SET lock a NX PX 50");
     client.recordCommand("DEL lock");
