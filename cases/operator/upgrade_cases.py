@@ -367,6 +367,12 @@ def run_hot_suppressed_key(cluster, control):
 
 
 @register_case
+def run_several_suppressed_keys(cluster, control):
+    """Races once on an unsuppressed key while five suppressed ones race once a second each. Control: that traffic has ended."""
+    check_unsuppressed_key(cluster, 5, 0.05, control)
+
+
+@register_case
 def run_many_suppressed_keys(cluster, control):
     """Races once on an unsuppressed key while another suppressed key races each second. Control: that traffic has ended."""
     check_unsuppressed_key(cluster, 900, 1, control)

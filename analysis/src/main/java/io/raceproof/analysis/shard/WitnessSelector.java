@@ -27,7 +27,7 @@ final class WitnessSelector {
   private static final long MARGIN_WEIGHT = 100;
   private static final long IDLE_MICROS = 60_000_000;
 
-  /** Keys differ in their declarations and values, so a busy one must not hide the others. */
+  /** Keys differ in their declarations and values, so busy ones must not hide the others. */
   private static final long REPEATED_KEY_COST = IDLE_MICROS / 2;
 
   private record ClassKey(
@@ -47,7 +47,7 @@ final class WitnessSelector {
     @Nullable Conflict best;
     long bestCost;
     @Nullable Conflict latest;
-    long publishedKeyHash;
+    final RecentKeys publishedKeys = new RecentKeys();
     long occurrenceCount;
     long dueMicros = Long.MIN_VALUE;
   }
@@ -94,8 +94,8 @@ final class WitnessSelector {
   private void addToClass(ClassKey key, Conflict conflict, int occurrenceCount) {
     ClassState state = classes.computeIfAbsent(key, this::createState);
     state.occurrenceCount += occurrenceCount;
-    boolean repeatedKey = conflict.later().access().keyHash() == state.publishedKeyHash;
-    long cost = estimateCost(conflict) + (repeatedKey ? REPEATED_KEY_COST : 0);
+    int recency = state.publishedKeys.getRecency(conflict.later().access().keyHash());
+    long cost = estimateCost(conflict) + REPEATED_KEY_COST * recency / RecentKeys.MAX_KEY_COUNT;
     if (state.best == null || cost <= state.bestCost) {
       state.best = conflict;
       state.bestCost = cost;
@@ -118,7 +118,7 @@ final class WitnessSelector {
           publishConflict(key, state.latest, 0);
         }
         publishConflict(key, state.best, state.occurrenceCount);
-        state.publishedKeyHash = state.best.later().access().keyHash();
+        state.publishedKeys.addKey(state.best.later().access().keyHash());
         state.best = null;
         state.latest = null;
         state.occurrenceCount = 0;
