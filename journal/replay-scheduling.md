@@ -1,5 +1,7 @@
 # Replay scheduling
 
+The order was later changed: see [fleet-1](bug-fleet-1.md).
+
 ## Problem
 
 Collectors see conflicts thousands of times faster than sandboxes can replay them, and nearly all are benign. A refutation

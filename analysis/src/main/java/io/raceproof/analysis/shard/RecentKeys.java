@@ -9,7 +9,9 @@ final class RecentKeys {
   /** Newest first. */
   private long[] keyHashes = {};
 
-  /** Returns {@link #MAX_KEY_COUNT} for the newest key, less for older ones, and 0 for any other. */
+  /**
+   * Returns {@link #MAX_KEY_COUNT} for the newest key, less for older ones, and 0 for any other.
+   */
   int getRecency(long keyHash) {
     for (int index = 0; index < keyHashes.length; index++) {
       if (keyHashes[index] == keyHash) {

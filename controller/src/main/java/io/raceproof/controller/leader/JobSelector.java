@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,11 +26,11 @@ import java.util.stream.Collectors;
  * share. Every second lease skips the {@link Backlogs} of single keys and key patterns, whatever
  * their priority.
  *
- * <p>Within a priority, the signature that has had the fewest replays comes first, then the pair of
- * endpoints that has had the fewest recently, then a job whose key has no backlog of its own, then
- * the lowest {@link Backlogs#getRank}, then the job with the fewest cold services, then the oldest.
- * In a backlog, every second lease takes the class that appeared last instead; without an anomaly,
- * that of an untested signature.
+ * <p>Within a priority, the pair of sites that has had the fewest replays comes first, then the
+ * pair of endpoints that has had the fewest recently, then an untested class, then a job whose key
+ * has no backlog of its own, then the lowest {@link Backlogs#getRank}, then the strongest anomaly,
+ * then the job with the fewest cold services, then the oldest. In a backlog, every second lease
+ * takes the class that appeared last instead.
  *
  * <p>While slow replays congest the slots, untested classes of the services and endpoints with the
  * lowest {@link SlotUsage.Cost} precede all costlier jobs, and small candidates precede old ones.
@@ -63,6 +62,14 @@ final class JobSelector {
 
   /** From this many waiting jobs of one priority, a new bug would wait too long for its turn. */
   private static final int BACKLOG_JOB_COUNT = 128;
+
+  private static final Duration BACKDATING_PER_REPLAY = Duration.ofMinutes(1);
+
+  /** A new class of much replayed code still precedes an old backlog. */
+  private static final int MAX_BACKDATED_REPLAY_COUNT = 4;
+
+  /** An untested anomaly of much replayed sites, as at a last unit, precedes any third replay. */
+  private static final int MAX_NEW_ANOMALY_REPLAY_COUNT = 2;
 
   /** While other jobs wait, one lease in this many goes to sites that have a report. */
   static final int LEASES_PER_REPORTED_JOB = 64;
@@ -143,67 +150,77 @@ final class JobSelector {
                 .count()
             < Math.max(1, slotCount / SLOTS_PER_LARGE_JOB);
     List<Job> available = new ArrayList<>();
-    Map<String, Integer> runningCounts = new HashMap<>();
+    Map<RecentReplays.SitePair, Integer> runningCounts = new HashMap<>();
     Map<Long, Integer> runningCountsByEndpointPair = new HashMap<>();
-    Set<RecentReplays.SitePair> runningSites = new HashSet<>();
     Map<Long, Integer> jobCountsByKey = new HashMap<>();
     for (Job job : state.getJobs().listJobs()) {
       jobCountsByKey.merge(job.witness().keyHash(), 1, Integer::sum);
       if (leasedJobIds.contains(job.id())) {
-        runningCounts.merge(job.groupId(), 1, Integer::sum);
+        runningCounts.merge(RecentReplays.SitePair.of(job), 1, Integer::sum);
         runningCountsByEndpointPair.merge(
             RecentReplays.getEndpointPairId(state, job), 1, Integer::sum);
-        runningSites.add(RecentReplays.SitePair.of(job));
       } else if (!leases.isBackingOff(job.id(), request.now())
           && (admitsLargeJob || !isLarge(job) || job.priority() == Priority.NEW_ANOMALY)) {
         available.add(job);
       }
     }
     if (leasedJobIds.size() * SLOTS_PER_DUPLICATE_JOB >= slotCount && slotCount > 0) {
-      available.removeIf(job -> runningSites.contains(RecentReplays.SitePair.of(job)));
+      available.removeIf(job -> runningCounts.containsKey(RecentReplays.SitePair.of(job)));
     }
     Backlogs backlogs = new Backlogs(available.stream().map(Job::witness).toList());
     List<Job> jobs = deferBacklogs(backlogs, deferReportedJobs(state, available));
     Map<Priority, List<Job>> waiting =
         (congested ? deferCostlyJobs(state, jobs) : jobs)
-            .stream().collect(Collectors.groupingBy(this::getEffectivePriority));
+            .stream().collect(Collectors.groupingBy(job -> getEffectivePriority(state, job)));
     LongUnaryOperator endpointReplayCounts =
         id -> (long) runningCountsByEndpointPair.getOrDefault(id, 0) + recent.countReplays(id);
     Priority priority = selectPriority(waiting.keySet());
     List<Job> eligible = waiting.getOrDefault(priority, List.of());
+    Comparator<RankedJob> order =
+        Comparator.comparingLong(RankedJob::replayCount)
+            .thenComparingLong(RankedJob::endpointReplayCount)
+            .thenComparing(ranked -> ranked.job().priority())
+            .thenComparing(
+                ranked ->
+                    jobCountsByKey.getOrDefault(ranked.job().witness().keyHash(), 0)
+                        > KEY_BACKLOG_JOB_COUNT)
+            .thenComparingInt(RankedJob::backlogRank)
+            .thenComparing(ranked -> ranked.job().witness().anomaly())
+            .thenComparingLong(RankedJob::coldServiceCount)
+            .thenComparingLong(ranked -> congested ? ranked.job().candidate().byteCount() : 0)
+            .thenComparingLong(ranked -> ranked.job().id());
     if (eligible.size() >= BACKLOG_JOB_COUNT
         && backlogLeaseCounts.merge(priority, 1L, Long::sum) % 2 == 1) {
-      return eligible.stream()
-          .max(
-              Comparator.comparing(
-                      (Job job) ->
-                          priority == Priority.NEW_CLASS && countTestedClasses(state, job) == 0)
-                  .thenComparing(job -> untested.getFirstOfferTime(job.witness())));
+      order = Comparator.comparing(this::computeAppearanceTime).reversed().thenComparing(order);
     }
     return eligible.stream()
         .map(
             job ->
                 new RankedJob(
                     job,
-                    (long) runningCounts.getOrDefault(job.groupId(), 0)
-                        + countTestedClasses(state, job),
+                    runningCounts.getOrDefault(RecentReplays.SitePair.of(job), 0)
+                        + countReplays(state, job),
                     endpointReplayCounts.applyAsLong(RecentReplays.getEndpointPairId(state, job)),
                     backlogs.getRank(job.witness()),
                     job.services().stream()
                         .filter(service -> !request.warmServices().contains(service))
                         .count()))
-        .min(
-            Comparator.comparingLong(RankedJob::replayCount)
-                .thenComparingLong(RankedJob::endpointReplayCount)
-                .thenComparing(
-                    ranked ->
-                        jobCountsByKey.getOrDefault(ranked.job().witness().keyHash(), 0)
-                            > KEY_BACKLOG_JOB_COUNT)
-                .thenComparingInt(RankedJob::backlogRank)
-                .thenComparingLong(RankedJob::coldServiceCount)
-                .thenComparingLong(ranked -> congested ? ranked.job().candidate().byteCount() : 0)
-                .thenComparingLong(ranked -> ranked.job().id()))
+        .min(order)
         .map(RankedJob::job);
+  }
+
+  /**
+   * Returns the time of the class's first offer, backdated for each replay of its endpoints. Within
+   * one burst, the newest class is then one of endpoints that have had no replay.
+   */
+  private Instant computeAppearanceTime(RankedJob ranked) {
+    return untested
+        .getFirstOfferTime(ranked.job().witness())
+        .minus(
+            BACKDATING_PER_REPLAY.multipliedBy(
+                Math.min(
+                    MAX_BACKDATED_REPLAY_COUNT,
+                    ranked.replayCount() + ranked.endpointReplayCount())));
   }
 
   /** Alternates between all {@code jobs} and those outside {@code backlogs}, if both kinds wait. */
@@ -250,19 +267,34 @@ final class JobSelector {
     return reported;
   }
 
-  /** An anomaly is not new if only its key pattern is. */
-  private Priority getEffectivePriority(Job job) {
-    return job.priority() == Priority.NEW_ANOMALY && recent.hasEquivalentReplay(job)
+  /** An anomaly is not new if only its key pattern is, or its sites have just shown another. */
+  private Priority getEffectivePriority(ControllerState state, Job job) {
+    if (job.priority() == Priority.RESAMPLE
+        && state
+            .getSignatures()
+            .findHistory(job.groupId())
+            .filter(history -> history.needsAnotherWitness(job.witness()))
+            .isPresent()) {
+      return Priority.NEW_CLASS;
+    }
+    return job.priority() == Priority.NEW_ANOMALY
+            && (recent.hasEquivalentReplay(job) || recent.hasAnomalyReplay(job))
         ? Priority.REPEATED_ANOMALY
         : job.priority();
   }
 
-  private static int countTestedClasses(ControllerState state, Job job) {
-    return state
-        .getSignatures()
-        .findHistory(job.groupId())
-        .map(SignatureHistory::countTestedClasses)
-        .orElse(0);
+  private long countReplays(ControllerState state, Job job) {
+    long count =
+        Math.max(
+            recent.countReplays(RecentReplays.SitePair.of(job)),
+            state
+                .getSignatures()
+                .findHistory(job.groupId())
+                .map(SignatureHistory::countReplayedClasses)
+                .orElse(0L));
+    return job.priority() == Priority.NEW_ANOMALY
+        ? Math.min(count, MAX_NEW_ANOMALY_REPLAY_COUNT)
+        : count;
   }
 
   private static boolean isLarge(Job job) {

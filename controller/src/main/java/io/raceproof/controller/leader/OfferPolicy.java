@@ -87,7 +87,17 @@ final class OfferPolicy {
     ClassHistory classHistory = history.getClassHistory(witness);
     long classJobCount = jobs.countClassJobs(history.getId(), classHistory.witnessClass());
     if (classJobCount >= classHistory.getMaxQueuedCount()) {
-      return deferOffer(DEFERRED_MILLIS, now);
+      // The queued witness may decide nothing, and the others will have expired by then.
+      boolean needsSpare =
+          classJobCount == 1
+              && classHistory.isUntested()
+              && !reported
+              && QueueCapacity.isExpiring(witness, now);
+      return needsSpare
+              && capacity.canAdmitSpare()
+              && reservations.tryReserve(offer, Quota.SPARE_REPLAY, now)
+          ? ACCEPTED
+          : deferOffer(DEFERRED_MILLIS, now);
     }
     if (suppressions.needsKey(state, witness, now)
         && capacity.canAdmit(Priority.RESAMPLE, /* recent= */ false, reservations.getCount())
@@ -106,7 +116,8 @@ final class OfferPolicy {
       return deferOffer(reported ? Math.min(delayMillis, COUNTED_MILLIS) : delayMillis, now);
     }
     Priority priority = history.getPriority(witness, classJobCount > 0, reported);
-    boolean first = priority.isUntested();
+    // A class of a new build is untested too, although it has the priority of a resample.
+    boolean first = classHistory.isUntested() && classJobCount == 0;
     boolean recent = first && untested.recordOffer(witness, now).compareTo(RECENT_PERIOD) < 0;
     boolean admitted =
         (first && QueueCapacity.isExpiring(witness, now))

@@ -23,6 +23,9 @@ record QueueCapacity(int usedCount, int totalCount, int repeatedAnomalyCount, in
   /** Collectors offer a class's newest witness, and keep it for at least twice this long. */
   private static final long EXPIRING_AGE_MILLIS = 30_000;
 
+  /** The {@link Backlogs#getRank} of sites with up to 15 witnesses in the backlogs. */
+  private static final int MAX_RARE_SITE_RANK = 5;
+
   private static final int EIGHTH = MAX_JOB_COUNT / 8;
 
   /** Bounds the candidates outside the overflow at about 512 MiB. */
@@ -37,7 +40,7 @@ record QueueCapacity(int usedCount, int totalCount, int repeatedAnomalyCount, in
     for (Job job : state.getJobs().listJobs()) {
       byteCount += job.priority() == Priority.RERUN ? 0 : job.candidate().byteCount();
       repeatedAnomalyCount += job.priority() == Priority.REPEATED_ANOMALY ? 1 : 0;
-      if (job.priority().isUntested() && isExpiring(job.witness(), job.enqueuedAt())) {
+      if (isExpiring(job.witness(), job.enqueuedAt()) && isUntested(state, job)) {
         overflowJobCount++;
         overflowByteCount += job.candidate().byteCount();
       }
@@ -54,20 +57,40 @@ record QueueCapacity(int usedCount, int totalCount, int repeatedAnomalyCount, in
     return now.toEpochMilli() - witness.endMicros() / 1000 >= EXPIRING_AGE_MILLIS;
   }
 
+  private static boolean isUntested(ControllerState state, Job job) {
+    return job.priority().isUntested()
+        || (job.priority() == Priority.RESAMPLE
+            && state
+                .getSignatures()
+                .findHistory(job.groupId())
+                .filter(history -> history.getClassHistory(job.witness()).isUntested())
+                .isPresent());
+  }
+
   private static int weighJobs(int jobCount, long byteCount) {
     return Math.max(jobCount, (int) (byteCount / BYTES_PER_JOB));
+  }
+
+  boolean canAdmitSpare() {
+    return totalCount < MAX_JOB_COUNT;
   }
 
   boolean isOverflowFull() {
     return totalCount >= MAX_TOTAL_COUNT;
   }
 
-  /** Jobs in {@link Backlogs} extend the overflow for the witnesses outside them. */
+  /**
+   * Jobs in {@link Backlogs} extend the overflow for the witnesses outside them. Rare sites on a
+   * backlog's own key get half of that extension.
+   */
   boolean canBypassBacklogs(ControllerState state, Witness witness) {
     Backlogs backlogs =
         new Backlogs(state.getJobs().listJobs().stream().map(Job::witness).toList());
-    return !backlogs.containsWitness(witness)
-        && totalCount < MAX_TOTAL_COUNT + Math.min(MAX_JOB_COUNT, backlogs.getWitnessCount());
+    int extensionCount = Math.min(MAX_JOB_COUNT, backlogs.getWitnessCount());
+    return backlogs.containsWitness(witness)
+        ? backlogs.getRank(witness) <= MAX_RARE_SITE_RANK
+            && totalCount < MAX_TOTAL_COUNT + extensionCount / 2
+        : totalCount < MAX_TOTAL_COUNT + extensionCount;
   }
 
   /** {@code recent} is whether the job's class appeared recently. */

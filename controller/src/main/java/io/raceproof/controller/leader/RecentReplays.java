@@ -2,11 +2,13 @@ package io.raceproof.controller.leader;
 
 import io.raceproof.controller.state.ControllerState;
 import io.raceproof.controller.state.Job;
+import io.raceproof.controller.state.Priority;
 import io.raceproof.controller.state.SignatureHistory;
 import io.raceproof.controller.state.WitnessClass;
 import io.raceproof.protocol.finding.FindingState;
 import io.raceproof.protocol.finding.Severity;
 import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.witness.Anomaly;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -21,7 +23,11 @@ import java.util.stream.Stream;
  * a new leader starts without it. Callers hold the state's lock.
  */
 final class RecentReplays {
-  static final Duration RETENTION = Duration.ofMinutes(2);
+  /** Exceeds the deadline for a report, so that no code gets its first turn twice before that. */
+  static final Duration RETENTION = Duration.ofMinutes(10);
+
+  /** A proof counts as this many replays, because the next one of its code usually repeats it. */
+  private static final int PROOF_WEIGHT = 4;
 
   /** A signature without its key pattern. */
   record SitePair(long firstSiteId, long secondSiteId) {
@@ -37,10 +43,18 @@ final class RecentReplays {
     }
   }
 
-  private record Replay(Job job, long endpointPairId, Instant completedAt) {}
+  private record SiteAnomaly(SitePair sites, Anomaly anomaly) {
+    static SiteAnomaly of(Job job) {
+      return new SiteAnomaly(SitePair.of(job), job.witness().anomaly());
+    }
+  }
+
+  private record Replay(Job job, long endpointPairId, int weight, Instant completedAt) {}
 
   private final Deque<Replay> replays = new ArrayDeque<>();
   private final Map<Long, Integer> countsByEndpointPair = new HashMap<>();
+  private final Map<SitePair, Integer> countsBySitePair = new HashMap<>();
+  private final Map<SiteAnomaly, Job> lastNewAnomalies = new HashMap<>();
   private final Map<SiteClass, Job> lastJobs = new HashMap<>();
   private final Map<SitePair, Job> lastProvenJobs = new HashMap<>();
 
@@ -48,10 +62,19 @@ final class RecentReplays {
     if (verdict instanceof Verdict.Ordered) {
       return;
     }
-    Replay replay = new Replay(job, getEndpointPairId(state, job), now);
+    Replay replay =
+        new Replay(
+            job,
+            getEndpointPairId(state, job),
+            verdict instanceof Verdict.Confirmed ? PROOF_WEIGHT : 1,
+            now);
     replays.add(replay);
-    countsByEndpointPair.merge(replay.endpointPairId, 1, Integer::sum);
+    countsByEndpointPair.merge(replay.endpointPairId, replay.weight, Integer::sum);
+    countsBySitePair.merge(SitePair.of(job), replay.weight, Integer::sum);
     lastJobs.put(SiteClass.of(job), job);
+    if (job.priority() == Priority.NEW_ANOMALY) {
+      lastNewAnomalies.put(SiteAnomaly.of(job), job);
+    }
     if (verdict instanceof Verdict.Confirmed) {
       lastProvenJobs.put(SitePair.of(job), job);
     }
@@ -61,7 +84,12 @@ final class RecentReplays {
     while (!replays.isEmpty() && replays.element().completedAt.plus(RETENTION).isBefore(now)) {
       Replay replay = replays.remove();
       countsByEndpointPair.computeIfPresent(
-          replay.endpointPairId, (id, count) -> count == 1 ? null : count - 1);
+          replay.endpointPairId,
+          (id, count) -> count == replay.weight ? null : count - replay.weight);
+      countsBySitePair.computeIfPresent(
+          SitePair.of(replay.job),
+          (sites, count) -> count == replay.weight ? null : count - replay.weight);
+      lastNewAnomalies.remove(SiteAnomaly.of(replay.job), replay.job);
       lastJobs.remove(SiteClass.of(replay.job), replay.job);
       lastProvenJobs.remove(SitePair.of(replay.job), replay.job);
     }
@@ -69,6 +97,20 @@ final class RecentReplays {
 
   int countReplays(long endpointPairId) {
     return countsByEndpointPair.getOrDefault(endpointPairId, 0);
+  }
+
+  int countReplays(SitePair sites) {
+    return countsBySitePair.getOrDefault(sites, 0);
+  }
+
+  /**
+   * Whether the sites of {@code job} have had a new anomaly replayed that is at least as strong.
+   */
+  boolean hasAnomalyReplay(Job job) {
+    return Stream.of(Anomaly.values())
+        .filter(anomaly -> anomaly.compareTo(job.witness().anomaly()) <= 0)
+        .map(anomaly -> new SiteAnomaly(SitePair.of(job), anomaly))
+        .anyMatch(lastNewAnomalies::containsKey);
   }
 
   /** Whether the sites and class of {@code job} have been replayed on another key pattern. */

@@ -39,6 +39,8 @@ final class Reservations {
     /** Untested anomalous classes that appeared recently. A backlog cannot use this quota. */
     RECENT_ANOMALY(128),
     OTHER_REPLAY(64),
+    /** A second witness of an untested class that is in the queue. */
+    SPARE_REPLAY(16),
     /** Incomplete witnesses of classes that no finding shows. */
     NEW_INCOMPLETE(64),
     /**

@@ -70,7 +70,7 @@ public record ClassHistory(
     return Math.max(1, getBackoff().immediateCount() - replayCount - orderedCount);
   }
 
-  boolean isUntested() {
+  public boolean isUntested() {
     return replayCount == 0 && !isUsuallyOrdered();
   }
 

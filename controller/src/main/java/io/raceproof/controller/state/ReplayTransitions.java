@@ -145,7 +145,14 @@ final class ReplayTransitions {
     }
     SignatureHistory history = signatures.findHistory(job.groupId()).orElseThrow();
     boolean retry = signatures.isRetry(job);
+    boolean firstReplay = history.getClassHistory(job.witness()).isUntested();
     signatures.recordVerdict(history, job, command, upgraded);
+    if (upgraded
+        && firstReplay
+        && (command.verdict() instanceof Verdict.Refuted
+            || command.verdict() instanceof Verdict.Benign)) {
+      removeSpareJobs(job);
+    }
     if (retry && command.verdict() instanceof Verdict.Benign benign) {
       history
           .findReport(reports)
@@ -161,6 +168,16 @@ final class ReplayTransitions {
             .noneMatch(history -> history.findReport(reports).filter(report::equals).isPresent())) {
       report.markBenign(reason);
     }
+  }
+
+  /**
+   * Removes the witness that was queued in case {@code decided} would leave its class undecided.
+   */
+  private void removeSpareJobs(Job decided) {
+    jobs.listGroupJobs(decided.groupId()).stream()
+        .filter(job -> job.priority() == Priority.RESAMPLE && !job.witnessClass().isAnomalous())
+        .filter(job -> job.witnessClass().equals(decided.witnessClass()))
+        .forEach(jobs::removeJob);
   }
 
   private static boolean holdsProof(SignatureHistory history) {

@@ -112,6 +112,11 @@ public final class SignatureHistory {
     return classes.size();
   }
 
+  /** Omits the classes that have only {@code Ordered} verdicts. */
+  public long countReplayedClasses() {
+    return classes.stream().filter(history -> history.replayCount() > 0).count();
+  }
+
   /** Returns the history of the witness's class. Classes past the cap share one history. */
   public ClassHistory getClassHistory(Witness witness) {
     WitnessClass exact = WitnessClass.of(witness);
@@ -140,6 +145,18 @@ public final class SignatureHistory {
       return first ? Priority.NEW_ANOMALY : Priority.REPEATED_ANOMALY;
     }
     return first && !identity.inherited() ? Priority.NEW_CLASS : Priority.RESAMPLE;
+  }
+
+  /** Whether the first verdicts on the witness's class have decided nothing. */
+  public boolean needsAnotherWitness(Witness witness) {
+    ClassHistory history = getClassHistory(witness);
+    return history.isUntested()
+        ? history.orderedCount() > 0
+        : history.replayCount() == 1
+            && kept.listAll().stream()
+                .filter(candidate -> candidate.state() == FindingState.INCONCLUSIVE)
+                .anyMatch(
+                    candidate -> candidate.job().witnessClass().equals(history.witnessClass()));
   }
 
   /** Whether the incomplete {@code witness} would add to what the finding shows. */

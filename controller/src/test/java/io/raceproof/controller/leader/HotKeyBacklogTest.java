@@ -8,6 +8,7 @@ import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.Signature;
 import io.raceproof.protocol.witness.Witness;
+import io.raceproof.testsupport.KnownBug;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,8 +52,10 @@ class HotKeyBacklogTest {
     assertThat(leased).contains(race);
   }
 
-  @Test
-  void overflowThatOneKeyHasFilledStillTakesAnotherKey() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"2, -1, NONE", "1, 0, SHARED_CHECK"})
+  void overflowThatOneKeyHasFilledStillTakesAnotherKeyAndRareSites(
+      long patternId, long keyHash, Anomaly anomaly) throws IOException {
     Bytes traces = Bytes.wrap(new byte[PackedCandidate.MAX_COMPRESSED_BYTES]);
     for (Witness witness : createBacklog(514, 1)) {
       PackedCandidate small =
@@ -64,9 +67,25 @@ class HotKeyBacklogTest {
     }
     assertThat(leader.state.getJobs().listJobs()).hasSize(512);
 
-    leader.submitWitness(createRace(2, -1, Anomaly.NONE));
+    leader.submitWitness(createRace(patternId, keyHash, anomaly));
 
     assertThat(leader.state.getJobs().listJobs()).hasSize(513);
+  }
+
+  @Test
+  @KnownBug("key-backlog")
+  void raceBetweenTwoFrequentSitesOfTheBacklogIsLeasedEarly() throws IOException {
+    List<Witness> backlog = createBacklog(500, 1);
+    for (Witness witness : backlog) {
+      leader.submitWitness(witness);
+    }
+
+    List<Witness> leased = new ArrayList<>();
+    for (int index = 0; index < 100; index++) {
+      leased.add(leader.leaseJob().decodeCandidate().witness());
+    }
+
+    assertThat(leased).contains(backlog.get(250));
   }
 
   /** Returns classes of pattern 1, on the key hashes from 0 to {@code keyCount - 1}. */

@@ -214,6 +214,35 @@ class ReplaySchedulingTest {
   }
 
   @Test
+  void classOfANewBuildThatOccursOnceIsQueuedBeforeItsWitnessExpires() throws IOException {
+    leader.replayWitness(createWitness(1, 1, Anomaly.NONE), REFUTED);
+    List<Witness> rebuilt = new ArrayList<>();
+    for (int classId = 1; classId <= 2; classId++) {
+      Witness base = Samples.moveWitness(createWitness(1, classId, Anomaly.NONE), leader.now);
+      rebuilt.add(
+          new Witness(
+              Signature.of(1, 3, 4),
+              classId,
+              Anomaly.NONE,
+              base.keyHash(),
+              base.first(),
+              base.second(),
+              List.of(),
+              base.startMicros(),
+              base.endMicros()));
+    }
+    leader.submitCandidate(Samples.createCandidate(rebuilt.get(0), Samples.SERVICE, "build-2"));
+    for (int signature = 10; signature < 110; signature++) {
+      leader.submitWitness(
+          Samples.moveWitness(createWitness(signature, 1, Anomaly.NONE), leader.now));
+    }
+
+    assertThat(leader.offerWitness(rebuilt.get(1)).untested()).isTrue();
+    leader.advanceSeconds(30);
+    assertThat(leader.offerWitness(rebuilt.get(1)).accepted()).isTrue();
+  }
+
+  @Test
   void classesPastTheCapShareOneBackoff() throws IOException {
     for (int classId = 1; classId <= 129; classId++) {
       leader.replayWitness(createWitness(1, classId, Anomaly.NONE), REFUTED);

@@ -1,6 +1,5 @@
 package io.raceproof.stores.redis.server;
 
-import java.util.Objects;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.stores.redis.model.Cell;
 import io.raceproof.stores.redis.model.KeyEffect;
@@ -14,6 +13,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
@@ -85,8 +85,8 @@ final class SeedDerivation {
   }
 
   /**
-   * A request that keeps undoing and repeating the increment {@code first} waits for a holder, which
-   * may be outside the replay. As for a contended claim, the cut is at its last attempt.
+   * A request that keeps undoing and repeating the increment {@code first} waits for a holder,
+   * which may be outside the replay. As for a contended claim, the cut is at its last attempt.
    */
   private void applyLastAttempt(Observation first, List<Observation> observations) {
     if (!first.incrementsCellOf(first)) {
@@ -201,7 +201,11 @@ final class SeedDerivation {
 
     boolean repeatsCommandOf(Observation other) {
       return command.event().site().equals(other.command.event().site())
-          && command.event().operation().request().equals(other.command.event().operation().request());
+          && command
+              .event()
+              .operation()
+              .request()
+              .equals(other.command.event().operation().request());
     }
 
     boolean revertsIncrementOf(Observation other) {
@@ -212,7 +216,8 @@ final class SeedDerivation {
     private long computeDelta() {
       try {
         return effect instanceof KeyEffect.CellAccess access
-            ? Long.parseLong(access.after().value().toUtf8()) - Long.parseLong(access.before().value().toUtf8())
+            ? Long.parseLong(access.after().value().toUtf8())
+                - Long.parseLong(access.before().value().toUtf8())
             : 0;
       } catch (NumberFormatException e) {
         return 0;

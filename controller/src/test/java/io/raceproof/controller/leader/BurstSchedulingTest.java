@@ -1,0 +1,160 @@
+package io.raceproof.controller.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raceproof.protocol.cluster.ReplayJob;
+import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.witness.Anomaly;
+import io.raceproof.protocol.witness.Witness;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Many flows, each with its own endpoints, whose classes all wait for one slot. */
+class BurstSchedulingTest {
+  private final TestLeader leader = new TestLeader();
+
+  @BeforeEach
+  void addWorker() throws IOException {
+    leader.reportWorker(TestLeader.WORKER, 1);
+  }
+
+  @Test
+  void furtherAnomaliesOfRefutedSitesYieldToUntestedSitesButDoNotStarve() throws IOException {
+    for (int classId = 1; classId <= 12; classId++) {
+      submitClass(1, 1, classId, Anomaly.SHARED_CHECK);
+      submitClass(1 + classId, 1 + classId, 1, Anomaly.NONE);
+    }
+
+    assertThat(refuteJobs(9)).filteredOn(witness -> witness.anomaly() == Anomaly.NONE).hasSize(6);
+  }
+
+  @Test
+  void strongestAnomalyOfTheSitesIsReplayedFirst() throws IOException {
+    submitClass(1, 1, 1, Anomaly.REVERSED_WRITES);
+    Witness strongest = submitClass(1, 1, 2, Anomaly.OVERWRITTEN_READ);
+
+    assertThat(refuteJobs(1)).containsExactly(strongest);
+  }
+
+  @Test
+  void strongerAnomalyOfRefutedSitesIsNew() throws IOException {
+    submitClass(1, 1, 1, Anomaly.REVERSED_WRITES);
+    refuteJobs(1);
+    submitClass(2, 2, 1, Anomaly.NONE);
+    Witness stronger = submitClass(1, 1, 2, Anomaly.OVERWRITTEN_READ);
+
+    assertThat(refuteJobs(1)).containsExactly(stronger);
+  }
+
+  @Test
+  void orderedVerdictDoesNotCountAsAReplay() throws IOException {
+    submitClass(1, 1, 1, Anomaly.NONE);
+    Witness second = submitClass(1, 1, 2, Anomaly.NONE);
+    submitClass(2, 2, 1, Anomaly.NONE);
+    leader.completeJob(leader.leaseJob(), new Verdict.Ordered("ordered by a message"));
+
+    assertThat(refuteJobs(1)).containsExactly(second);
+  }
+
+  @Test
+  void allEndpointsOfABurstAreReplayedOnceBeforeAnyIsReplayedTwice() throws IOException {
+    int flowCount = 200;
+    for (int flow = 1; flow <= flowCount; flow++) {
+      submitClass(flow, 2 * flow, 1, Anomaly.NONE);
+      submitClass(flow, 2 * flow + 1, 1, Anomaly.NONE);
+      leader.now = leader.now.plusMillis(100);
+    }
+
+    assertThat(refuteJobs(flowCount))
+        .extracting(witness -> witness.signature().patternId() / 2)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void newAnomalyOfMuchReplayedSitesPrecedesRepeatsOfOtherSites() throws IOException {
+    for (int classId = 1; classId <= 6; classId++) {
+      submitClass(1, 1, classId, Anomaly.SHARED_CHECK);
+    }
+    submitClass(1, 2, 1, Anomaly.SHARED_CHECK);
+    submitClass(1, 2, 2, Anomaly.SHARED_CHECK);
+    refuteJobs(8);
+    submitClass(1, 2, 1, Anomaly.SHARED_CHECK);
+    Witness lastUnit = submitClass(1, 1, 7, Anomaly.SHARED_CHECK);
+
+    assertThat(refuteJobs(1)).containsExactly(lastUnit);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void expiringWitnessReplacesAQueuedOneThatDecidesNothing(boolean ordered) throws IOException {
+    Witness spare = submitClassWithSpare();
+    ReplayJob first = leader.leaseJob();
+    for (int classId = 1; classId <= 8; classId++) {
+      submitClass(2, 2, classId, Anomaly.NONE);
+    }
+    leader.completeJob(
+        first,
+        ordered
+            ? new Verdict.Ordered("ordered by a message")
+            : new Verdict.Inconclusive("a value is unknown", "wait for a later occurrence"));
+
+    assertThat(refuteJobs(3)).contains(spare);
+  }
+
+  @Test
+  void refutationRemovesTheSpareWitness() throws IOException {
+    Witness spare = submitClassWithSpare();
+
+    assertThat(refuteJobs(1)).doesNotContain(spare);
+    assertThat(leader.leaseJob()).isNull();
+  }
+
+  @Test
+  void provenEndpointsYieldToRefutedOnes() throws IOException {
+    submitClass(1, 1, 1, Anomaly.NONE);
+    leader.completeJob(leader.leaseJob(), Samples.createConfirmed("cause"));
+    submitClass(2, 2, 1, Anomaly.NONE);
+    refuteJobs(1);
+    submitClass(1, 3, 1, Anomaly.NONE);
+    Witness unproven = submitClass(2, 4, 1, Anomaly.NONE);
+
+    assertThat(refuteJobs(1)).containsExactly(unproven);
+  }
+
+  private Witness submitClassWithSpare() throws IOException {
+    submitClass(1, 1, 1, Anomaly.NONE);
+    Witness spare = Samples.moveWitness(Samples.createWitness(1, 1, Anomaly.NONE), leader.now);
+    assertThat(leader.offerWitness(spare).accepted()).isFalse();
+    leader.advanceSeconds(30);
+    assertThat(leader.offerWitness(spare).accepted()).isTrue();
+    leader.submitWitness(spare);
+    assertThat(leader.offerWitness(Samples.createWitness(1, 1, Anomaly.NONE)).accepted()).isFalse();
+    return spare;
+  }
+
+  private Witness submitClass(int endpointId, int signature, int classId, Anomaly anomaly)
+      throws IOException {
+    Witness witness = Samples.createWitness(signature, classId, anomaly);
+    leader.offerWitness(witness);
+    leader.submitCandidate(
+        Samples.createCandidate(witness, Samples.SERVICE, "build-1", endpointId));
+    return witness;
+  }
+
+  /** Each replay takes one second. */
+  private List<Witness> refuteJobs(int jobCount) throws IOException {
+    List<Witness> witnesses = new ArrayList<>();
+    while (witnesses.size() < jobCount) {
+      ReplayJob job = leader.leaseJob();
+      leader.completeJob(job, Samples.REFUTED);
+      witnesses.add(job.decodeCandidate().witness());
+      leader.advanceSeconds(1);
+    }
+    return witnesses;
+  }
+}

@@ -1,0 +1,17 @@
+# Races without an anomaly waited behind every harmless anomaly
+
+- **Found by** the fleet's tester, a model: `bin/fleet verify --services 400 --bug-copies 4 --twin-copies 5 --seconds 30 --seed 3105 --timeout 420` reported 116 of 136 bugs within 300 s.
+- **Where the time goes.** The run queues about 2,900 jobs for about 800 pairs of sites. In 1,104 stack samples of the slots, 83% were runs and 14% process starts. The oracle's
+  experiments took 34% and minimization 16%. The order, not any one step, decided which bugs were late.
+
+| Cause | Fix |
+|---|---|
+| All 550 anomalous classes of 236 pairs of sites preceded the first class without an anomaly | Only the first anomaly of a pair, or a stronger one, has that priority |
+| Every second lease took the newest class, which in a burst is an arbitrary one | A class counts as a minute older for each replay of its sites or endpoints, up to four |
+| Replays were counted per key pattern, and forgotten after two minutes | They count per pair of sites, for ten minutes. A proof counts as four |
+| An `Ordered` verdict, which runs nothing, sent its signature behind all others | It is no replay |
+| While a class's only job waited, its other witnesses expired. If that job decided nothing, the race was lost | The class keeps one spare job, which a refutation removes |
+
+- **Rejected.** Retaining those witnesses on the collectors pins the logs, and a full log refuses batches. Sharing slot time instead of replays charges a flow for the cold processes that it happened to get.
+- **Cost.** A further anomalous class of sites that had one in the last ten minutes gets a quarter of the leases in a backlog. Spare jobs take assemblies, and queue space up to 4,096 jobs.
+- **Test.** `BurstSchedulingTest`.
