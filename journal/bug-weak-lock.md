@@ -7,3 +7,11 @@
 - **Not taken.** Expiring every lease would leave no Redis lock `fixed`. Searching all schedules with retries would reach the search's bound for a correct spin lock.
 - **Cost.** Up to four more runs in a rerun of a pair. A short lease that a background thread renews is not accepted as a fix.
 - **Test.** The `lock` builds of `RerunIT`, and the group `cleared/weak-locks`.
+
+## Other forms of a lock
+
+- **Found by** the operator's tester, a model. A build that ignores PostgreSQL's `lock_timeout` exited 0 in 5 of 5 reruns. So did losers that delete a lock taken by a script, `INCR`, `GETSET` or a SQL row.
+- **Cause.** The pause passed only on the JVM's clock, and a lock was recognized only by a failed conditional write to exactly the same resource.
+- **Fix.** While a command waits in a store, the pause passes in real time, for up to 5 s. Any resource that two actors update atomically and delete counts as a lock.
+- **Cost.** That wait, in up to four runs of a rerun whose fix blocks in the database.
+- **Test.** `CriticalSectionsTest`, and `ignored-lock-timeout` in the case `sql-fix-matrix`. The tester's five builds now exit 3, and its three correct locks exit 0.

@@ -6,6 +6,7 @@ import io.raceproof.protocol.batch.AccessRecord;
 import io.raceproof.protocol.clock.Label;
 import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.Increment;
 import io.raceproof.protocol.event.ValueSummary;
 import java.util.EnumSet;
 import java.util.List;
@@ -183,14 +184,19 @@ final class ParticipantCursor {
     }
   }
 
-  /** An increment returns the new value. Increments at one site are taken for a loop. */
+  /** An increment returns the new value. */
   private boolean isCheck(long earlierIndex) {
     SiteOperation earlier = log.getOperation(earlierIndex);
     SiteOperation operation = log.getOperation(index);
     return earlier.type != operation.type
         || (earlier.type == AccessType.INCREMENT
-            && earlier.stepHash != operation.stepHash
-            && overlapsField(earlierIndex));
+            && overlapsField(earlierIndex)
+            && (earlier.stepHash != operation.stepHash
+                || getIncrement(earlierIndex).mayDecide(getIncrement(index))));
+  }
+
+  private Increment getIncrement(long accessIndex) {
+    return new Increment(log.getBefore(accessIndex), log.getAfter(accessIndex));
   }
 
   private boolean isBetterBasis(long readIndex) {

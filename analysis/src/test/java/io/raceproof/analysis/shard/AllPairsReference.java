@@ -4,6 +4,7 @@ import io.raceproof.protocol.batch.AccessRecord;
 import io.raceproof.protocol.batch.AccessSite;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.EventId;
+import io.raceproof.protocol.event.Increment;
 import io.raceproof.protocol.witness.Witness;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -129,7 +130,10 @@ final class AllPairsReference {
             check ->
                 check.type() != side.access.type()
                     || (check.type() == AccessType.INCREMENT
-                        && check.site().siteId() != side.access.site().siteId()
+                        && (check.site().siteId() != side.access.site().siteId()
+                            || new Increment(check.before(), check.after())
+                                .mayDecide(
+                                    new Increment(side.access.before(), side.access.after())))
                         && check.overlapsField(side.access)));
   }
 }

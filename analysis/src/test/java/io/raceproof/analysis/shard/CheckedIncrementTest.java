@@ -15,9 +15,16 @@ class CheckedIncrementTest {
 
   /** Two purchases each see a low balance in their decrement's reply, and top the wallet up. */
   @ParameterizedTest
-  @CsvSource({"3, 1, true", "2, 1, false", "3, 2, false"})
-  void incrementIsACheckForAnotherSiteOnItsField(
-      long firstSiteId, int secondFieldHash, boolean expectsWitness) {
+  @CsvSource({
+    "3, 1, 500, true",
+    "3, 1, -20, true",
+    "2, 1, 500, true",
+    "2, 1, -20, false",
+    "3, 2, 500, false",
+    "2, 2, 500, false"
+  })
+  void incrementIsACheckForAnotherSiteOrAmountOnItsField(
+      long firstSiteId, int secondFieldHash, long secondAmount, boolean expectsWitness) {
     AccessHistory history = new AccessHistory(64 << 20);
     for (long offset = 0; offset < 2; offset++) {
       Request buyer = history.startRequest(1, 100);
@@ -29,7 +36,8 @@ class CheckedIncrementTest {
           ValueSummary.ofNumber(60 - 20 * offset),
           ValueSummary.ofNumber(40 - 20 * offset));
       buyer.fieldHash = secondFieldHash;
-      buyer.addIncrement(130 + offset, 20 + 500 * offset, 520 + 500 * offset);
+      buyer.addIncrement(
+          130 + offset, 20 + secondAmount * offset, 20 + secondAmount * (offset + 1));
     }
 
     assertThat(history.runShard().stream().anyMatch(each -> each.anomaly() == Anomaly.SHARED_CHECK))

@@ -3,8 +3,11 @@ package io.raceproof.replay.plan;
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.Increment;
 import io.raceproof.protocol.event.Resource;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -18,7 +21,8 @@ public final class Commutativity {
    * the same blind write, and neither actor may have decided one increment by another's result.
    */
   public static boolean commuteOn(Resource key, List<Event> firstActor, List<Event> secondActor) {
-    if (incrementsAtTwoSites(key, firstActor) || incrementsAtTwoSites(key, secondActor)) {
+    if (Stream.of(firstActor, secondActor)
+        .anyMatch(actor -> incrementsAtTwoSites(key, actor) || variesAmount(key, actor))) {
       return false;
     }
     for (Event first : firstActor) {
@@ -29,6 +33,20 @@ public final class Commutativity {
       }
     }
     return true;
+  }
+
+  private static boolean variesAmount(Resource key, List<Event> actor) {
+    Map<Resource, Increment> latestIncrements = new HashMap<>();
+    for (Access access : actor.stream().flatMap(event -> streamAccesses(event, key)).toList()) {
+      if (access.type() == AccessType.INCREMENT) {
+        Increment increment = new Increment(access.before(), access.after());
+        Increment previous = latestIncrements.put(access.resource(), increment);
+        if (previous != null && previous.mayDecide(increment)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private static boolean incrementsAtTwoSites(Resource key, List<Event> actor) {

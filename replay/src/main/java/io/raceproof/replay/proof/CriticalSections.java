@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -61,7 +62,10 @@ record CriticalSections(PathCoverage coverage) {
   static Optional<Verdict.Inconclusive> findForeignRelease(Run run) {
     return run.streamEvents()
         .flatMap(event -> event.accesses().stream())
-        .filter(access -> access.type() == AccessType.FAILED_CLAIM)
+        .filter(
+            access ->
+                access.type() == AccessType.FAILED_CLAIM
+                    || (isAcquisition(access) && isTakenAndDeletedTwice(run, access.resource())))
         .map(Access::resource)
         .distinct()
         .filter(lock -> hasForeignRelease(run, lock))
@@ -75,15 +79,36 @@ record CriticalSections(PathCoverage coverage) {
                     "release the lock only after taking it"));
   }
 
+  /** A script, a swap or an increment does not show whether it took the lock. */
+  private static boolean isTakenAndDeletedTwice(Run run, Resource lock) {
+    return countActors(run, lock, CriticalSections::isAcquisition) > 1
+        && countActors(run, lock, CriticalSections::removesValue) > 1;
+  }
+
+  private static long countActors(Run run, Resource lock, Predicate<Access> condition) {
+    return run.steps().stream()
+        .filter(
+            step ->
+                step.event().accesses().stream()
+                    .anyMatch(access -> access.resource().overlaps(lock) && condition.test(access)))
+        .map(RunStep::actorIndex)
+        .distinct()
+        .count();
+  }
+
+  private static boolean isAcquisition(Access access) {
+    return access.type().isRead() && access.type().isWrite() && !removesValue(access);
+  }
+
   private static boolean hasForeignRelease(Run run, Resource lock) {
     OptionalInt holder = OptionalInt.empty();
     boolean deleted = false;
     for (RunStep step : run.steps()) {
       for (Access access : step.event().accesses()) {
-        if (!access.resource().equals(lock)) {
+        if (!access.resource().overlaps(lock)) {
           continue;
         }
-        if (access.type() == AccessType.CLAIM && !removesValue(access)) {
+        if (isAcquisition(access) && (holder.isEmpty() || access.type() == AccessType.CLAIM)) {
           holder = OptionalInt.of(step.actorIndex());
           deleted = false;
         } else if (!holder.equals(OptionalInt.of(step.actorIndex()))) {
@@ -99,6 +124,7 @@ record CriticalSections(PathCoverage coverage) {
   }
 
   private static boolean removesValue(Access access) {
-    return access.type().isWrite() && access.after().kind() == ValueSummary.Kind.ABSENT;
+    return access.type() == AccessType.DELETE
+        || (access.type().isWrite() && access.after().kind() == ValueSummary.Kind.ABSENT);
   }
 }

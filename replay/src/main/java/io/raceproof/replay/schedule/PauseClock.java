@@ -20,11 +20,14 @@ final class PauseClock {
   /** Bounds a retry loop that does not sleep. */
   private static final int MAX_MOVE_COUNT = 300;
 
+  private static final long MAX_REAL_WAIT_MILLIS = 5000;
+
   private final Schedule schedule;
   private final RunLog log;
   private final StoreSet stores;
   private Duration elapsedTime = Duration.ZERO;
   private int moveCount;
+  private boolean realTimeElapsed;
 
   PauseClock(Schedule schedule, RunLog log, StoreSet stores) {
     this.schedule = schedule;
@@ -51,6 +54,25 @@ final class PauseClock {
                     && elapsedTime.plus(timer.duration()).compareTo(schedule.pause()) <= 0
                     && moves.stream().noneMatch(move -> move.actor() == log.findActor(timer)))
         .min(Comparator.comparing(Gate.Timer::duration));
+  }
+
+  /**
+   * Lets the pause pass in real time, once, while another actor's command waits in a store, whose
+   * lock timeout runs on the real clock. Returns whether it waited.
+   */
+  boolean awaitStoreTimeout() {
+    if (realTimeElapsed
+        || schedule.actorOrder().stream().noneMatch(this::runsDuringPause)
+        || !log.hasBlockedCommandOfOthers(schedule.segments().get(0).actor())) {
+      return false;
+    }
+    realTimeElapsed = true;
+    try {
+      Thread.sleep(Math.min(schedule.pause().toMillis(), MAX_REAL_WAIT_MILLIS));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    return true;
   }
 
   void addReleasedTimer(Gate.Timer timer) {

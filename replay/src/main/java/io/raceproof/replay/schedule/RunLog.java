@@ -145,6 +145,13 @@ final class RunLog {
         && completedSteps.stream().noneMatch(step -> step.event().getId().equals(root.getId()));
   }
 
+  /** Whether a released command of an actor other than {@code actor} has no reply yet. */
+  boolean hasBlockedCommandOfOthers(int actor) {
+    return releasedSteps.values().stream()
+        .filter(step -> step.actorIndex() != actor && step.event().kind() != EventKind.CALL)
+        .anyMatch(step -> !completedSteps.contains(step));
+  }
+
   boolean hasPerformed(String stepKey) {
     return performedKeys.contains(stepKey);
   }

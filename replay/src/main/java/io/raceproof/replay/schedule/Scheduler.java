@@ -134,7 +134,12 @@ public final class Scheduler {
       Set<Integer> idleActors = new HashSet<>();
       boolean blocked = false;
       List<OrderWait> orderWaits = new ArrayList<>();
+      PauseClock storeClock = new PauseClock(schedule, log, context.stores());
       for (int moveCount = 0; ; moveCount++) {
+        if (storeClock.awaitStoreTimeout()) {
+          context.testbed().awaitQuiescence();
+          finder.collectEvents();
+        }
         List<Move> moves = finder.listMoves();
         Optional<Move> move = selectMove(moves, schedule, log::countOperations);
         if (move.isEmpty()) {

@@ -1,0 +1,25 @@
+package io.raceproof.replay.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raceproof.protocol.event.Event;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CommutativityTest {
+  @ParameterizedTest
+  @CsvSource({"INCRBY wallet:7 -20 -> 20, true", "INCRBY wallet:7 500 -> 540, false"})
+  void incrementsAtOneSiteCommuteOnlyWithEqualAmounts(String secondExchange, boolean expected) {
+    TraceBuilder trace =
+        new TraceBuilder(1, 100, 140)
+            .addRedis(110, "INCRBY wallet:7 -20 -> 40")
+            .addRedis(120, secondExchange);
+    List<Event> events = trace.build().events();
+
+    assertThat(
+            Commutativity.commuteOn(
+                trace.getLastEvent().accesses().get(0).resource(), events, events))
+        .isEqualTo(expected);
+  }
+}
