@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -36,6 +37,9 @@ import java.util.function.Supplier;
  */
 final class ModelClient {
   private static final long CLOCK_MILLIS = 1_800_000_000_000L;
+
+  /** Ends each command of a locked section after its first. */
+  private static final String CONTINUATION_SUFFIX = " (continued)";
 
   private final int actor;
   private final int requestIndex;
@@ -46,6 +50,7 @@ final class ModelClient {
   private final List<String> replies = new ArrayList<>();
   private int replyIndex;
   private int replyLimit;
+  private int sectionStartIndex = Integer.MAX_VALUE;
   private boolean finished;
   private long clockOffsetMillis;
 
@@ -92,6 +97,22 @@ final class ModelClient {
     } catch (Suspension expected) {
       // The next step reruns the handler.
     }
+  }
+
+  /** Runs the commands of {@code section} in one step, as under a lock. */
+  long runLocked(LongSupplier section) {
+    sectionStartIndex = replyIndex;
+    try {
+      return section.getAsLong();
+    } finally {
+      sectionStartIndex = Integer.MAX_VALUE;
+    }
+  }
+
+  /** Whether {@code event} is the first operation of a {@link #runStep} call. */
+  static boolean startsStep(Event event) {
+    return event.kind() != EventKind.ENTRY
+        && !event.operation().request().toUtf8().endsWith(CONTINUATION_SUFFIX);
   }
 
   /** Returns a time that differs between actors and between attempts. */
@@ -285,6 +306,7 @@ final class ModelClient {
   }
 
   private String execute(String name, String command, Supplier<Result> action) {
+    String suffix = replyIndex > sectionStartIndex ? CONTINUATION_SUFFIX : "";
     return replayOrRun(
         () -> {
           ValueSummary before = summarizeValue(name);
@@ -295,7 +317,7 @@ final class ModelClient {
               new Operation(
                   Protocol.REDIS,
                   resource.store(),
-                  Bytes.ofUtf8(name + " " + command),
+                  Bytes.ofUtf8(name + " " + command + suffix),
                   Bytes.ofUtf8(String.valueOf(result.reply)),
                   Completion.REPLIED),
               List.of(
@@ -310,7 +332,7 @@ final class ModelClient {
   }
 
   private String replayOrRun(Supplier<String> operation) {
-    if (replyIndex == replyLimit) {
+    if (replyIndex >= replyLimit && replyIndex <= sectionStartIndex) {
       throw new Suspension();
     }
     if (replyIndex == replies.size()) {

@@ -7,7 +7,6 @@ import io.raceproof.oracle.experiment.Reader;
 import io.raceproof.oracle.experiment.Subject;
 import io.raceproof.oracle.experiment.Trial;
 import io.raceproof.protocol.event.Event;
-import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.Trace;
@@ -84,7 +83,7 @@ final class ModelLaboratory implements Laboratory {
       prefix =
           runExperiment(Experiment.of(counterfactual.suspect())).orElseThrow().steps().stream()
               .limit(counterfactual.stepIndex())
-              .filter(step -> step.event().kind() != EventKind.ENTRY)
+              .filter(step -> ModelClient.startsStep(step.event()))
               .map(RunStep::actorIndex)
               .toList();
     }

@@ -9,6 +9,7 @@ import io.raceproof.oracle.outcome.OutsideCall;
 import io.raceproof.oracle.outcome.Tokens;
 import io.raceproof.protocol.event.Site;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,23 +58,63 @@ public record SplitEffects(Comparison comparison) {
   private List<OutsideCall> listEffects(Probes.BoundProbe probe, Observation before) {
     return new Probes(comparison)
         .runProbe(probe, before.toExperiment()).stream()
-            .flatMap(run -> OutsideCall.selectAccepted(run.getCalls()).stream())
-            .filter(call -> call.effect() != null)
+            .flatMap(run -> listEffects(run).stream())
             .toList();
   }
 
-  /** Returns the total of each numeric argument, without trailing zeros. */
-  private static Map<String, BigDecimal> sumArguments(List<OutsideCall> calls) {
-    Map<String, BigDecimal> totals = new HashMap<>();
+  /**
+   * Whether an argument has other values in {@code actual} than in {@code expected}, and their sum.
+   */
+  public static boolean redistributesTotal(Observation actual, Observation expected) {
+    Map<String, List<BigDecimal>> actualValues = groupArguments(listEffects(actual));
+    Map<String, BigDecimal> actualTotals = sumArguments(listEffects(actual));
+    Map<String, BigDecimal> expectedTotals = sumArguments(listEffects(expected));
+    List<String> changedNames =
+        groupArguments(listEffects(expected)).entrySet().stream()
+            .filter(
+                argument ->
+                    !argument
+                        .getValue()
+                        .containsAll(actualValues.getOrDefault(argument.getKey(), List.of())))
+            .map(Map.Entry::getKey)
+            .toList();
+    return actualTotals.keySet().equals(expectedTotals.keySet())
+        && !changedNames.isEmpty()
+        && expectedTotals.entrySet().stream()
+            .filter(total -> changedNames.contains(total.getKey()))
+            .allMatch(actualTotals.entrySet()::contains);
+  }
+
+  private static List<OutsideCall> listEffects(Observation run) {
+    return OutsideCall.selectAccepted(run.getCalls()).stream()
+        .filter(call -> call.effect() != null)
+        .toList();
+  }
+
+  /** Returns the values of each numeric argument, without trailing zeros. */
+  private static Map<String, List<BigDecimal>> groupArguments(List<OutsideCall> calls) {
+    Map<String, List<BigDecimal>> values = new HashMap<>();
     for (OutsideCall call : calls) {
       for (Leaf argument : call.listArguments()) {
         Tokens.parseNumber(argument.value())
             .ifPresent(
                 number ->
-                    totals.merge(
-                        call.getAddress() + " " + argument.getName(), number, BigDecimal::add));
+                    values
+                        .computeIfAbsent(
+                            call.getAddress() + " " + argument.getName(),
+                            unused -> new ArrayList<>())
+                        .add(number.stripTrailingZeros()));
       }
     }
+    return values;
+  }
+
+  /** Returns the total of each numeric argument, without trailing zeros. */
+  private static Map<String, BigDecimal> sumArguments(List<OutsideCall> calls) {
+    Map<String, BigDecimal> totals = new HashMap<>();
+    groupArguments(calls)
+        .forEach(
+            (name, values) -> values.forEach(value -> totals.merge(name, value, BigDecimal::add)));
     totals.replaceAll((name, total) -> total.stripTrailingZeros());
     return totals;
   }

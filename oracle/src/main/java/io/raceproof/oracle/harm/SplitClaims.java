@@ -1,6 +1,8 @@
 package io.raceproof.oracle.harm;
 
 import io.raceproof.oracle.anomaly.Comparison;
+import io.raceproof.oracle.consequence.SplitEffects;
+import io.raceproof.oracle.outcome.Cell;
 import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.oracle.outcome.OutsideCall;
 import io.raceproof.oracle.outcome.StepAccess;
@@ -13,14 +15,37 @@ import java.util.stream.Stream;
  * Recognizes requests that take items by atomic steps only, and end up with another distribution
  * than any serial order has. Each item still has one winner, and each request acts on what it got.
  * Whether that distribution is acceptable is a rule of the business.
+ *
+ * @param assumesLocks whether an increment, and a read and write with no foreign write between
+ *     them, count as claims. Unless a lock prevents such a write, another schedule shows the harm
  */
-public record SplitClaims(Comparison comparison) {
+public record SplitClaims(Comparison comparison, boolean assumesLocks) {
+  public SplitClaims(Comparison comparison) {
+    this(comparison, /* assumesLocks= */ false);
+  }
+
   public Violation addDoubt(Violation violation) {
-    return comparison.streamActors().allMatch(this::isProtected) && (isSplit() || isRedirected())
+    return (areAllProtected() && (isSplit() || isRedirected()))
+            || new SplitClaims(comparison, /* assumesLocks= */ true).explainsEffects(violation)
         ? violation.withDoubt(
             "the requests only distribute items otherwise, and each acts on what it claimed atomically",
             Remedies.declareInvariant(comparison))
         : violation;
+  }
+
+  private boolean areAllProtected() {
+    return comparison.streamActors().allMatch(this::isProtected);
+  }
+
+  /** An effect's other arguments are a violation by themselves, even if no value was stale. */
+  private boolean explainsEffects(Violation violation) {
+    return violation.cells().stream().anyMatch(cell -> cell.kind() == Cell.Kind.EFFECT)
+        && areAllProtected()
+        && (isSplit()
+            || comparison
+                .streamFullRuns()
+                .anyMatch(
+                    serial -> SplitEffects.redistributesTotal(comparison.getSuspect(), serial)));
   }
 
   /** Whether each request gets a part of what it takes alone. */
@@ -76,10 +101,12 @@ public record SplitClaims(Comparison comparison) {
         .allMatch(
             access ->
                 switch (access.getType()) {
-                  case WRITE -> streamForeignWrites(access).findAny().isEmpty();
+                  case WRITE ->
+                      streamForeignWrites(access).findAny().isEmpty() || isConditional(access);
                   case READ ->
                       streamForeignWrites(access).noneMatch(write -> write.index() > access.index())
-                          || isTestedAgain(access);
+                          || isTestedAgain(access)
+                          || (assumesLocks && isReadAgain(access));
                   default -> true;
                 });
   }
@@ -134,9 +161,35 @@ public record SplitClaims(Comparison comparison) {
         .toList();
   }
 
-  private static boolean isConditional(StepAccess access) {
+  /** Whether the actor of {@code read} repeats it later, as in double-checked locking. */
+  private boolean isReadAgain(StepAccess read) {
+    return streamOwnReads(read).anyMatch(later -> later.index() > read.index());
+  }
+
+  /** Whether the actor of {@code write} has read its resource since the last foreign write. */
+  private boolean followsCurrentRead(StepAccess write) {
+    return streamOwnReads(write)
+        .filter(read -> read.index() < write.index())
+        .anyMatch(
+            read ->
+                streamForeignWrites(write)
+                    .noneMatch(
+                        other -> other.index() > read.index() && other.index() < write.index()));
+  }
+
+  private Stream<StepAccess> streamOwnReads(StepAccess access) {
+    return comparison
+        .getSuspect()
+        .streamAccesses(access.getActor())
+        .filter(read -> read.getType() == AccessType.READ && read.overlaps(access));
+  }
+
+  private boolean isConditional(StepAccess access) {
     return access.getType() == AccessType.CLAIM
         || access.getType() == AccessType.FAILED_CLAIM
-        || access.getType() == AccessType.UPDATE;
+        || access.getType() == AccessType.UPDATE
+        || (assumesLocks
+            && access.isWrite()
+            && (access.getType() == AccessType.INCREMENT || followsCurrentRead(access)));
   }
 }
