@@ -183,6 +183,9 @@ final class RunLog {
           && attempt.event().kind() == command.kind()
           && attempt.event().site().equals(command.site())
           && hasSameTarget(attempt.event(), command)) {
+        if (CounterAttempts.isFruitless(completedSteps.subList(index, completedSteps.size()))) {
+          return true;
+        }
         // A call or a script does not show whether it changed anything, or what it waits for.
         boolean opaque =
             attempt.event().accesses().stream()
