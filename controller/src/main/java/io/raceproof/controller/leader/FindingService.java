@@ -340,7 +340,7 @@ final class FindingService implements FindingStore {
 
   private Finding describeSignature(ControllerState state, SignatureHistory history) {
     Finding finding = history.toFinding(state.getJobs().listGroupJobs(history.getId()));
-    return applyConfiguration(finding, finding.resources().stream().limit(1).toList());
+    return applyConfiguration(finding, history.listContestedKeys());
   }
 
   private Finding describeGroup(ReportGroup group) {

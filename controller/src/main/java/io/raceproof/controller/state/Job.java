@@ -4,12 +4,14 @@ import io.raceproof.controller.blob.BlobId;
 import io.raceproof.protocol.witness.Witness;
 import java.time.Instant;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A replay that has no verdict yet.
  *
  * @param groupId the id of the signature or, for a {@link Priority#RERUN}, of the report
  * @param processCount an estimate of the number of processes that the replay starts
+ * @param contestedKey null for a rerun, and for a job from before format version 3
  */
 public record Job(
     long id,
@@ -20,7 +22,8 @@ public record Job(
     WitnessClass witnessClass,
     List<String> services,
     int processCount,
-    Instant enqueuedAt) {
+    Instant enqueuedAt,
+    @Nullable String contestedKey) {
   Job withGroupId(String replacement) {
     return new Job(
         id,
@@ -31,6 +34,7 @@ public record Job(
         witnessClass,
         services,
         processCount,
-        enqueuedAt);
+        enqueuedAt,
+        contestedKey);
   }
 }

@@ -79,7 +79,8 @@ final class ReplayTransitions {
             witnessClass,
             command.conflict().services(),
             command.conflict().processCount(),
-            command.at());
+            command.at(),
+            upgraded ? command.conflict().resources().stream().findFirst().orElse(null) : null);
 
     jobs.addJob(job);
     history.clearIncomplete(witness);
@@ -101,7 +102,8 @@ final class ReplayTransitions {
                 WitnessClass.of(witness),
                 proof.get().services(),
                 proof.get().services().size(),
-                command.at()));
+                command.at(),
+                /* contestedKey= */ null));
       }
     }
   }
@@ -123,7 +125,8 @@ final class ReplayTransitions {
                   first.witnessClass(),
                   first.services(),
                   first.processCount(),
-                  command.at()));
+                  command.at(),
+                  first.contestedKey()));
         }
       }
     }

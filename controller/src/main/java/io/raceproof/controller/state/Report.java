@@ -38,10 +38,7 @@ public final class Report {
   /** One contested key of each key pattern, so that a suppression must cover all of them. */
   private final SortedMap<Long, String> contestedKeys = new TreeMap<>();
 
-  /**
-   * The contested keys of all proofs. Past the limit the median is dropped, because a prefix that
-   * covers the least and the greatest key covers all.
-   */
+  /** The contested keys of all proofs. */
   private final SortedSet<String> provenKeys = new TreeSet<>();
 
   /** The hash of the lines to change in the builds of the last run, or null if they are unknown. */
@@ -402,10 +399,7 @@ public final class Report {
   }
 
   private void addProvenKey(String key) {
-    provenKeys.add(key);
-    if (provenKeys.size() > MAX_CONTESTED_KEYS) {
-      provenKeys.remove(List.copyOf(provenKeys).get(MAX_CONTESTED_KEYS / 2));
-    }
+    BoundedKeys.addKey(provenKeys, key, MAX_CONTESTED_KEYS);
   }
 
   private void addContestedKey(long patternId, String key) {

@@ -18,6 +18,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What is known of one signature: its classes' verdicts and, once confirmed, its report. */
@@ -28,6 +31,8 @@ public final class SignatureHistory {
 
   private static final long OVERFLOW_CLASS_ID = 0;
   private static final Duration INCOMPLETE_REFRESH_INTERVAL = Duration.ofSeconds(30);
+
+  private static final int MAX_UNDECIDED_KEY_COUNT = 8;
 
   private final Identity identity;
   private final List<ClassHistory> classes = new ArrayList<>();
@@ -46,6 +51,9 @@ public final class SignatureHistory {
 
   private final IncompleteClasses incompleteClasses = new IncompleteClasses();
   private @Nullable String reportId;
+
+  /** The contested keys of inconclusive replays. */
+  private final SortedSet<String> undecidedKeys = new TreeSet<>();
 
   /** {@code inherited} means that replays of an earlier build refuted the same sites. */
   record Identity(String id, ConflictSummary conflict, Instant firstSeenAt, boolean inherited) {}
@@ -102,6 +110,13 @@ public final class SignatureHistory {
 
   public List<KeptCandidate> listKeptCandidates() {
     return kept.listAll();
+  }
+
+  /** Returns the first occurrence's contested key, and those of the inconclusive replays. */
+  public List<String> listContestedKeys() {
+    return Stream.concat(identity.conflict().resources().stream().limit(1), undecidedKeys.stream())
+        .distinct()
+        .toList();
   }
 
   KeptCandidates getKeptCandidates() {
@@ -217,7 +232,11 @@ public final class SignatureHistory {
         null,
         null,
         conflict.summary(),
-        conflict.resources(),
+        state == FindingState.INCONCLUSIVE
+            ? Stream.concat(conflict.resources().stream(), undecidedKeys.stream())
+                .distinct()
+                .toList()
+            : conflict.resources(),
         conflict.services(),
         List.of(),
         Math.max(1, occurrenceCount),
@@ -340,6 +359,11 @@ public final class SignatureHistory {
               inputs,
               KeptCandidate.Stage.FIRST_VERDICT),
           /* prefersUndecided= */ upgraded);
+    }
+    if (kept.findFirst(FindingState.INCONCLUSIVE).isEmpty()) {
+      undecidedKeys.clear();
+    } else if (verdict instanceof Verdict.Inconclusive && job.contestedKey() != null) {
+      BoundedKeys.addKey(undecidedKeys, job.contestedKey(), MAX_UNDECIDED_KEY_COUNT);
     }
     if (verdict instanceof Verdict.Refuted
         || (verdict instanceof Verdict.Ordered && refutedReason.isEmpty())) {

@@ -124,6 +124,30 @@ class ReportSamplingTest {
   }
 
   @Test
+  void inconclusiveFindingIsSuppressedOnlyIfEachUndecidedKeyIs() throws IOException {
+    leader.configuration =
+        new Configuration(
+            Map.of(),
+            Declarations.NONE,
+            List.of(new Suppression(new Glob("card:9*"), "load test", null)));
+    Verdict undecided = new Verdict.Inconclusive("no experiment shows a harm", "declare the key");
+
+    assertThat(replayKey("card:9000", undecided)).isEqualTo(FindingState.SUPPRESSED);
+    assertThat(replayKey("card:1002", undecided)).isEqualTo(FindingState.INCONCLUSIVE);
+    for (int id = 9001; id < 9020; id++) {
+      assertThat(replayKey("card:" + id, undecided)).isEqualTo(FindingState.INCONCLUSIVE);
+    }
+    assertThat(leader.getOnlyFinding().resources()).contains("card:1002");
+  }
+
+  private FindingState replayKey(String key, Verdict verdict) throws IOException {
+    leader.now = leader.now.plusSeconds(120);
+    assertThat(submitIfAccepted(key)).isTrue();
+    leader.completeJob(leader.leaseJob(), verdict);
+    return leader.getOnlyFinding().state();
+  }
+
+  @Test
   void lowReportWithoutAKeptCandidateIsRerunOnceForEachSetting() throws IOException {
     TestLeader earlier = TestLeader.createVersion2();
     Verdict low = Samples.createVariant(Severity.LOW, Samples.SERVICE);
