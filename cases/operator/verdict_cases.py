@@ -45,6 +45,17 @@ def prove_two_keys(cluster, key_ids):
 def run_bookkeeping_other_key(cluster, control):
     """Proves a race on account:1001, then on account:9001, and declares account:9* bookkeeping. Control: no race on account:9001."""
     prove_two_keys(cluster, [1001] if control else [1001, 9001])
+    check_test_account_declaration(cluster)
+
+
+@register_case
+def run_bookkeeping_middle_key(cluster, control):
+    """As bookkeeping-other-key, with races on accounts 9001, 1001 and 9002. Control: no race on account:9002."""
+    prove_two_keys(cluster, [9001, 1001] if control else [9001, 1001, 9002])
+    check_test_account_declaration(cluster)
+
+
+def check_test_account_declaration(cluster):
     cluster.extra_configuration["resources"] = [dict(keys="account:9*", kind="bookkeeping")]
     cluster.write_configuration()
     wait_until(lambda: get_report(cluster)["state"] != "confirmed", 40)

@@ -46,7 +46,7 @@ public final class LeaderServices {
     coverage = new CoverageTracker(access);
     UntestedClasses untested = new UntestedClasses();
     collectors = new CollectorService(access, coverage, untested);
-    leases = new LeaseService(access, nodes, untested);
+    leases = new LeaseService(access, nodes, untested, new WithdrawalPolicy(access, configuration));
     admission = new AdmissionService(access, nodes, untested, new SuppressionFilter(configuration));
     reviewer = new ReportReviewer(access, nodes, coverage);
     retries = new RetryService(access, nodes);

@@ -43,6 +43,7 @@ final class LeaseService implements ReplayQueue {
   private final LeaseTable leases = new LeaseTable();
   private final SlotUsage usage = new SlotUsage();
   private final JobSelector selector;
+  private final WithdrawalPolicy withdrawals;
 
   /** By job id, the {@link ReplayJob#reportedProofs} of its running leases. */
   private final Map<Long, Set<Long>> sentProofs = new HashMap<>();
@@ -78,7 +79,8 @@ final class LeaseService implements ReplayQueue {
     }
   }
 
-  LeaseService(StateAccess access, NodeService nodes, UntestedClasses untested) {
+  LeaseService(StateAccess access, NodeService nodes, UntestedClasses untested, WithdrawalPolicy withdrawals) {
+    this.withdrawals = withdrawals;
     this.access = access;
     this.nodes = nodes;
     this.selector = new JobSelector(untested, usage);
@@ -200,7 +202,7 @@ final class LeaseService implements ReplayQueue {
               access.getTime()));
     } else {
       access.commitCommand(
-          new StateCommand.CompleteJob(jobId, verdict, fingerprints, inputs, access.getTime()));
+          new StateCommand.CompleteJob(jobId, withdrawals.restrictVerdict(jobId, verdict, inputs), fingerprints, inputs, access.getTime()));
     }
   }
 

@@ -45,7 +45,7 @@ record StoredBundle(Finding finding, Report.ProofSummary summary, boolean proofL
                     .toList()));
   }
 
-  private static <T> T readValue(StateAccess access, BlobId id, Class<T> type) throws IOException {
+  static <T> T readValue(StateAccess access, BlobId id, Class<T> type) throws IOException {
     return READS.runCall(() -> CompressedJson.decodeValue(access.readBlob(id), type));
   }
 }

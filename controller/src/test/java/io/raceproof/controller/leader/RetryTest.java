@@ -1,5 +1,10 @@
 package io.raceproof.controller.leader;
 
+import io.raceproof.protocol.config.Declarations;
+import io.raceproof.protocol.config.Configuration;
+import io.raceproof.protocol.config.Glob;
+import io.raceproof.protocol.config.ResourceDeclaration;
+import org.junit.jupiter.params.provider.CsvSource;
 import static io.raceproof.controller.leader.Samples.createAnomaly;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -111,6 +116,34 @@ class RetryTest {
     retryProofAndSample(BENIGN, BENIGN);
 
     assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.BENIGN);
+  }
+
+  /** The candidates contest key:1. That of the second proof is not kept. */
+  @ParameterizedTest
+  @CsvSource({"key:1*, CONFIRMED", "key:*, BENIGN", "other:*, BENIGN"})
+  void bookkeepingDeclarationMustCoverEveryProvenKey(String keys, FindingState expected)
+      throws IOException {
+    int classId = 0;
+    for (String key : List.of("key:1", "key:2", "key:10")) {
+      leader.replayWitness(
+          Samples.createWitness(1, ++classId, witness.anomaly()), Samples.createLowProof(key));
+    }
+    ResourceDeclaration declaration =
+        new ResourceDeclaration(new Glob(keys), ResourceDeclaration.Kind.BOOKKEEPING);
+    leader.configuration =
+        new Configuration(
+            Map.of(), new Declarations(List.of(), List.of(declaration), List.of()), List.of());
+    leader.settingsFingerprint++;
+
+    // The first build causes retries, and the second a rerun.
+    for (int build = 1; build <= 2; build++) {
+      leader.reportWorker(TestLeader.WORKER, build);
+      leader.advanceSeconds(1);
+      for (ReplayJob job = leader.leaseJob(); job != null; job = leader.leaseJob()) {
+        leader.completeJob(job, BENIGN);
+      }
+      assertThat(leader.getOnlyFinding().state()).isEqualTo(expected);
+    }
   }
 
   @Test

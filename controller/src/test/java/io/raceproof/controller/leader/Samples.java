@@ -141,6 +141,10 @@ final class Samples {
         "lookup");
   }
 
+  static Verdict createLowProof(String key) {
+    return createProof(Evidence.OBSERVED, Severity.LOW, List.of(), key, "lookup");
+  }
+
   private static Verdict createProof(
       Evidence evidence, Severity severity, List<Actor> actors, String key, String... rootCauses) {
     return new Verdict.Confirmed(

@@ -19,11 +19,6 @@ public record Context(
   }
 
   public boolean isDeclared(Cell cell, ResourceDeclaration.Kind kind) {
-    return cell.isState()
-        && declarations.resources().stream()
-            .filter(resource -> resource.keys().matches(cell.getKey().key()))
-            .findFirst()
-            .filter(resource -> resource.kind() == kind)
-            .isPresent();
+    return cell.isState() && declarations.isDeclared(cell.getKey().key(), kind);
   }
 }

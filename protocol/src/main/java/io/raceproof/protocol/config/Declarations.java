@@ -46,6 +46,15 @@ public record Declarations(
         maxStaleness.equals(DEFAULT_MAX_STALENESS) ? fallback.maxStaleness : maxStaleness);
   }
 
+  /** Whether the first resource declaration that matches {@code key} has {@code kind}. */
+  public boolean isDeclared(String key, ResourceDeclaration.Kind kind) {
+    return resources.stream()
+        .filter(resource -> resource.keys().matches(key))
+        .findFirst()
+        .filter(resource -> resource.kind() == kind)
+        .isPresent();
+  }
+
   /** Returns the first dependency that matches {@code method} and {@code host:port/path}. */
   public Optional<Dependency> findDependency(String method, String address) {
     return dependencies.stream()
