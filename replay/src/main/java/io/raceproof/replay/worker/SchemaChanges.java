@@ -31,11 +31,20 @@ record SchemaChanges(OperationSource operations, List<Trace> actors) {
   /** Bounds the effect of an agent's clock that is ahead. */
   private static final Duration MAX_DELAY = DELIVERY_DELAY.plusMinutes(1);
 
-  private record PendingRead(Event write, SchemaRead read) {}
+  /** Far more than the agent's refresh interval, and far less than a query quota's period. */
+  private static final Duration MAX_READ_INTERVAL = Duration.ofMinutes(10);
+
+  private record PendingRead(Event write, SchemaRead read) {
+    boolean exceedsQuota() {
+      return read.dueAt()
+          .isAfter(Instant.ofEpochMilli(write.position().endMicros() / 1000).plus(MAX_READ_INTERVAL));
+    }
+  }
 
   /** Returns how long after {@code now} the collectors hold the result of every pending read. */
   Duration computeDelay(Instant now) {
     return listPendingReads().stream()
+        .filter(pending -> !pending.exceedsQuota())
         .map(pending -> Duration.between(now, pending.read.dueAt()).plus(DELIVERY_DELAY))
         .filter(delay -> !delay.isNegative())
         .map(delay -> Collections.min(List.of(delay, MAX_DELAY)))
@@ -46,6 +55,13 @@ record SchemaChanges(OperationSource operations, List<Trace> actors) {
   Optional<Verdict> findDoubt() throws IOException {
     Set<OperationQuery> queries = new HashSet<>();
     for (PendingRead pending : listPendingReads()) {
+      if (pending.exceedsQuota()) {
+        return Optional.of(
+            new Verdict.Inconclusive(
+                "A replay reproduced a harm that production has not shown, but the account's query quota kept the agent from reading the current constraints of table "
+                    + pending.read.changeKey().key(),
+                "raise MAX_QUERIES_PER_HOUR, and wait for a later occurrence"));
+      }
       OperationQuery query =
           OperationQuery.ofRead(pending.write.origin(), pending.read.changeKey());
       if (queries.add(query)

@@ -1,5 +1,6 @@
 package io.raceproof.replay.worker;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.codec.Bytes;
@@ -50,14 +51,28 @@ class SchemaChangesTest {
     assertThat(changes.findDoubt().isPresent()).isEqualTo(doubted);
   }
 
+  @Test
+  void doubtsAWriteWhoseNextReadExceedsTheQueryQuota() throws IOException {
+    SchemaChanges changes =
+        new SchemaChanges(
+            (query, nearMicros) -> List.of(), List.of(new Trace(1, List.of(createWrite(true, 3600)))));
+
+    assertThat(changes.computeDelay(Instant.ofEpochSecond(10))).isZero();
+    assertThat(changes.findDoubt().orElseThrow().describeReason()).contains("MAX_QUERIES_PER_HOUR");
+  }
+
   private static Event createWrite(boolean busy) {
+    return createWrite(busy, 40);
+  }
+
+  private static Event createWrite(boolean busy, long nextReadSeconds) {
     SchemaConstraints constraints = new SchemaConstraints("a.b", Map.of("members", List.of()));
     SqlSession session =
         new SqlSession(
             new SqlSession.Server("", "", "", List.of(), 0),
             0,
             false,
-            busy ? constraints.withNextRead(Instant.ofEpochSecond(40)) : constraints);
+            busy ? constraints.withNextRead(Instant.ofEpochSecond(nextReadSeconds)) : constraints);
     return createCommand(1_000_000)
         .withOperation(
             new Operation(

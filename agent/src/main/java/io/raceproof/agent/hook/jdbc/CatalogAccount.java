@@ -85,7 +85,7 @@ final class CatalogAccount implements CatalogConnector {
     long nowMillis = readClockMillis();
     login = serviceLogin;
     serviceLoginMillis = nowMillis;
-    if (probedServer != null && !tryReserveQueries(QueryBudget.PROBE_QUERY_COUNT)) {
+    if (probedServer != null && !queryBudget.tryReserveProbes(limits.hourlyQueryQuota(), nowMillis)) {
       return probedServer;
     }
     if (nowMillis >= nextProbeMillis) {
@@ -141,13 +141,9 @@ final class CatalogAccount implements CatalogConnector {
 
   @Override
   public void reserveRead() throws LoginDeferredException {
-    if (!tryReserveQueries(QueryBudget.CATALOG_QUERY_COUNT)) {
-      throw new LoginDeferredException("the agent has used its share of MAX_QUERIES_PER_HOUR");
+    if (!queryBudget.tryReserveRead(limits.hourlyQueryQuota(), readClockMillis())) {
+      throw new BudgetExhaustedException();
     }
-  }
-
-  private boolean tryReserveQueries(int queryCount) {
-    return queryBudget.tryReserveQueries(queryCount, limits.hourlyQueryQuota(), readClockMillis());
   }
 
   @Override

@@ -25,11 +25,20 @@ interface CatalogConnector {
   }
 
   /** The agent has left the account to the service. Its next login may end that. */
-  final class LoginDeferredException extends SQLException {
+  class LoginDeferredException extends SQLException {
     private static final long serialVersionUID = 1;
 
     LoginDeferredException(String reason) {
       super(reason);
+    }
+  }
+
+  /** The {@link QueryBudget} does not cover another read. */
+  final class BudgetExhaustedException extends LoginDeferredException {
+    private static final long serialVersionUID = 1;
+
+    BudgetExhaustedException() {
+      super("the agent has used its share of MAX_QUERIES_PER_HOUR");
     }
   }
 }

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ConstraintMonitor {
   private static final Duration REFRESH_INTERVAL = Duration.ofMinutes(1);
+  private static final Duration QUOTA_PERIOD = Duration.ofHours(1);
   private static final int MAX_IDLE_INTERVAL_COUNT = 60;
   private static final long BACKOFF_STEP_MILLIS = 50;
   private static final long CHECK_SPACING_MILLIS = 1000;
@@ -56,6 +57,7 @@ final class ConstraintMonitor {
   private CompletableFuture<?> latestCheck = awaitedCheck;
 
   private volatile boolean throttled;
+  private volatile boolean budgetExhausted;
   private volatile long nextRefreshMillis;
 
   /** The result of the last successful read. Only {@link CatalogThread} uses it. */
@@ -154,8 +156,14 @@ final class ConstraintMonitor {
     return constraints;
   }
 
-  /** Returns the time of the next periodic read if writes no longer cause one, or else null. */
+  /**
+   * Returns the time of the next periodic read if writes no longer cause one, or else null. While
+   * the query budget is exhausted, that time is a quota period later, and no report waits for it.
+   */
   @Nullable Instant findDeferredRead() {
+    if (budgetExhausted) {
+      return Instant.ofEpochMilli(nextRefreshMillis).plus(QUOTA_PERIOD);
+    }
     return throttled ? Instant.ofEpochMilli(nextRefreshMillis) : null;
   }
 
@@ -217,12 +225,19 @@ final class ConstraintMonitor {
         ConstraintChanges.emitChanges(lastRead, constraints);
       }
       lastRead = constraints;
+      budgetExhausted = false;
     } catch (Exception | Error failure) {
       noteFailure(failure);
     }
   }
 
   void noteFailure(Throwable failure) {
+    if (failure instanceof CatalogConnector.BudgetExhaustedException
+        && !lastRead.equals(SchemaConstraints.UNKNOWN)) {
+      budgetExhausted = true;
+      constraints = lastRead;
+      return;
+    }
     constraints = SchemaConstraints.UNKNOWN;
     SqlCommand.countUnwatched(
         "constraints of database "

@@ -1,5 +1,7 @@
 package io.raceproof.agent.hook.jdbc;
 
+import java.time.Instant;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -73,6 +75,28 @@ class CatalogAccountIT {
         }
 
         assertThatThrownBy(account::acquireConnection).isInstanceOf(LoginDeferredException.class);
+      }
+    }
+  }
+
+  @Test
+  void constraintsSurviveAPoolsLoginsAndAnExhaustedQueryBudget() throws Exception {
+    try (StoreSet stores = SqlFixture.createStores(directory)) {
+      String url = LocalServers.startDatabase(stores, "mariadb");
+      administer(url, "CREATE TABLE wallets (id int PRIMARY KEY)");
+      administer(url, "GRANT ALL ON shop.* TO shop IDENTIFIED BY 'first' WITH MAX_QUERIES_PER_HOUR 5000");
+      try (Connection pooled = DriverManager.getConnection(url, "shop", "first")) {
+        for (int index = 0; index < 9; index++) {
+          noteLogin(url, pooled).setProbedServer(new SqlSession.Server("", "", "", List.of(), 0));
+        }
+        ConstraintMonitor monitor =
+            ConstraintMonitor.getMonitor(JdbcUrl.parseUrl(url).resolveIdentity(), "", noteLogin(url, pooled));
+        for (int index = 0; index < 2; index++) {
+          monitor.scheduleRead().completion().join();
+        }
+
+        assertThat(monitor.getConstraints().byTable()).containsKey("wallets");
+        assertThat(monitor.findDeferredRead()).isAfter(Instant.now().plusSeconds(600));
       }
     }
   }

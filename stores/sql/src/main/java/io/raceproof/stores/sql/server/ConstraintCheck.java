@@ -30,6 +30,16 @@ final class ConstraintCheck {
     replayedWrites = replayed.stream().filter(write -> write.getModel().kind().isWrite()).toList();
   }
 
+  /** Whether the recorded writes carry constraints, but no agent had been able to read any. */
+  boolean areUnread() {
+    return recorded.stream()
+        .flatMap(other -> Stream.ofNullable(other.session().constraints()))
+        .map(SchemaConstraints::digest)
+        .distinct()
+        .toList()
+        .equals(List.of(SchemaConstraints.UNKNOWN.digest()));
+  }
+
   boolean hasHiddenTriggers(Table table) {
     return recorded.stream()
         .flatMap(other -> Stream.ofNullable(other.session().constraints()))
