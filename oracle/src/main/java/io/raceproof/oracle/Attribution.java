@@ -161,7 +161,7 @@ record Attribution(Comparison comparison, Violation violation, Assessment assess
     Edge edge = getEdge();
     Map<Integer, ScheduleStep.Mark> marks = new TreeMap<>();
     boolean replaced =
-        violation.kind() == Violation.Kind.REVERSED_WRITES || !edge.source().getType().isRead();
+        violation.kind() == Violation.Kind.REVERSED_WRITES || !edge.startsWithRead();
     marks.put(
         edge.source().index(),
         !replaced

@@ -82,11 +82,11 @@ final class BenignDifferences {
       if (context.isBusiness(cell) || !healing.expiresInTime(cell)) {
         continue;
       }
-      boolean carried =
+      boolean differs =
           !comparison.matchesReference()
-              && !context.isDeclared(cell, ResourceDeclaration.Kind.BOOKKEEPING)
-              && healing.isCarriedForward(cell);
-      if (carried && healing.reachesEffect(cell)) {
+              && !context.isDeclared(cell, ResourceDeclaration.Kind.BOOKKEEPING);
+      boolean carried = differs && healing.isCarriedForward(cell);
+      if ((carried || (differs && healing.holdsOnlyCopy(cell))) && healing.reachesEffect(cell)) {
         continue;
       }
       expiring.add(cell);
@@ -96,13 +96,14 @@ final class BenignDifferences {
           .contains(cell)) {
         continue;
       }
-      if (!comparison.matchesReference()
-          && !context.isDeclared(cell, ResourceDeclaration.Kind.BOOKKEEPING)
+      if (differs
           && healing.mayChangeEffect(cell)) {
         cellsWithEffects.add(cell);
-        addDoubt(comparison, cell, "a reader's declared effect depends on that until it expires");
+        addDoubt(comparison, cell, "a reader's call or lasting write depends on that until it expires");
       } else if (carried && !countsRequests(comparison, cell)) {
         addDoubt(comparison, cell, "each write restarts its time to live, so that may last");
+      } else if (differs && healing.isRenewedByReader(cell)) {
+        addDoubt(comparison, cell, "a reader restarts its time to live, so that may last");
       }
     }
     return expiring;

@@ -1,5 +1,8 @@
 package io.raceproof.oracle;
 
+import io.raceproof.oracle.outcome.NoiseLabel;
+import java.time.Instant;
+import io.raceproof.oracle.anomaly.RepeatedCompletion;
 import io.raceproof.invariant.InvariantEvaluator;
 import io.raceproof.oracle.anomaly.Acceptance;
 import io.raceproof.oracle.anomaly.Comparison;
@@ -134,6 +137,12 @@ public final class HarmOracle {
       public Judgment judgeIndexed(Resource key) {
         return judgeComparison(
             compareMasked(context.withObserver(context.observer().withIndexedKey(key)), suspect));
+      }
+
+      @Override
+      public Judgment judgeLabeled(NoiseLabel label) {
+        return judgeComparison(
+            compareMasked(context.withObserver(context.observer().withNoiseLabel(label)), suspect));
       }
 
       @Override
@@ -344,7 +353,7 @@ public final class HarmOracle {
         && (cells.isEmpty()
             || !clear
             || wins.isLimitedInTime()
-            || comparison.streamActors().noneMatch(graph::hasStaleRead))) {
+            || comparison.streamActors().noneMatch(actor -> graph.hasStaleRead(actor) || new RepeatedCompletion(comparison).involvesActor(actor)))) {
       return Optional.empty();
     }
     Violation violation =

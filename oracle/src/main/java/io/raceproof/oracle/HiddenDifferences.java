@@ -1,5 +1,11 @@
 package io.raceproof.oracle;
 
+import io.raceproof.protocol.event.Protocol;
+import io.raceproof.protocol.run.RunStep;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.oracle.outcome.NoiseLabel;
+import io.raceproof.oracle.harm.LostExtensions;
+import java.time.Instant;
 import io.raceproof.oracle.anomaly.Comparison;
 import io.raceproof.oracle.anomaly.Edge;
 import io.raceproof.oracle.anomaly.Phrases;
@@ -49,6 +55,9 @@ record HiddenDifferences(Comparison raw, Prover prover) {
 
     /** Judges the run again, with the arrays in {@code key} compared by index. */
     Judgment judgeIndexed(Resource key);
+
+    /** Judges the run again, with the masked values that {@code label} selects told apart. */
+    Judgment judgeLabeled(NoiseLabel label);
   }
 
   Optional<Judgment> judgeDifference() {
@@ -57,6 +66,8 @@ record HiddenDifferences(Comparison raw, Prover prover) {
         .or(this::findLostReordering)
         .or(this::findDivergedCopy)
         .or(this::findSecondGrant)
+        .or(new MaskedDifferences(raw, prover)::judgeDifference)
+.or(this::findSurplusMessage)
         .or(() -> new UnappliedAmounts(raw).findViolation().map(prover::judgeViolation));
   }
 
@@ -80,6 +91,31 @@ record HiddenDifferences(Comparison raw, Prover prover) {
                     call.getAddress()
                         + " is sent more often than in any serial order, and no reply shows whether it was accepted",
                     "wait for an occurrence in which the third party answers with a success or a refusal"));
+  }
+
+  /** A Redis channel stores no message, so one that no live subscriber receives is in no cell. */
+  private Optional<Judgment> findSurplusMessage() {
+    long count = countUnreceivedMessages(raw.getSuspect());
+    return raw.streamFullRuns().allMatch(serial -> countUnreceivedMessages(serial) < count)
+        ? Optional.of(
+            judgeCell(
+                new Cell(Cell.Kind.STATE, raw.getTrial().contested(), "", null),
+                "The requests PUBLISH more messages than in any serial order"))
+        : Optional.empty();
+  }
+
+  /** A message that only contention causes may report that contention. */
+  private long countUnreceivedMessages(Observation run) {
+    return run.getRun().steps().stream()
+        .filter(step -> step.event().kind() == EventKind.COMMAND && !raw.isContentionStep(step))
+        .map(RunStep::event)
+        .filter(
+            event ->
+                event.operation().protocol() == Protocol.REDIS
+                    && event.accesses().isEmpty()
+                    && !event.messages().isEmpty()
+                    && !Healing.isDelivered(event, run))
+        .count();
   }
 
   /** Two requests that write are given one value, as when a number is read and then advanced. */
@@ -265,7 +301,7 @@ record HiddenDifferences(Comparison raw, Prover prover) {
             run -> Objects.equals(run.getValue(cell), run.getValue(copy));
         if (!equal.test(suspect)
             && raw.streamFullRuns().allMatch(equal)
-            && isGeneratedId(cell)
+            && new MaskedDifferences(raw, prover).isGeneratedId(cell)
             && Stream.of(cell, copy).noneMatch(new Healing(raw)::expiresInTime)) {
           Judgment unmasked = prover.judgeUnmasked(Set.of(cell, copy));
           if (unmasked instanceof Judgment.Harmful harmful
@@ -312,7 +348,7 @@ record HiddenDifferences(Comparison raw, Prover prover) {
                                 !raw.streamActors()
                                     .allMatch(actor -> serial.isWrittenBy(cell, actor)))
                     && !new Healing(raw).expiresInTime(cell)
-                    && isGeneratedId(cell))
+                    && new MaskedDifferences(raw, prover).isGeneratedId(cell))
         .findFirst()
         .map(this::judgeSecondGrant);
   }
@@ -370,21 +406,6 @@ record HiddenDifferences(Comparison raw, Prover prover) {
 
   private boolean isBookkeeping(Cell cell) {
     return raw.getContext().isDeclared(cell, ResourceDeclaration.Kind.BOOKKEEPING);
-  }
-
-  /** A time, or the name of a thread or process, identifies nothing that a client holds. */
-  private boolean isGeneratedId(Cell cell) {
-    Subject subject = raw.getSuspect().getSubject();
-    Observation masked = raw.getObserver().observeMasked(subject);
-    return Objects.toString(masked.getValue(cell), "").contains(Tokens.NOISE)
-        && masked.getRepetition().finalState().findValue(cell.getKey()).stream()
-            .flatMap(value -> Leaf.listAll(value).stream())
-            .noneMatch(
-                leaf ->
-                    leaf.field().equals(cell.resource().field())
-                        && leaf.path().equals(cell.path())
-                        && leaf.value().contains(Perturbation.PROCESS_ID_PREFIX))
-        && !raw.getObserver().dependsOnClock(subject, cell);
   }
 
   /** Streams the cells of the keys that several actors write, those of the contested key first. */

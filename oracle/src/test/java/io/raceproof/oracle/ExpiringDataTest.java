@@ -1,5 +1,6 @@
 package io.raceproof.oracle;
 
+import java.util.function.BiConsumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.config.ResourceDeclaration;
@@ -12,9 +13,36 @@ class ExpiringDataTest {
   private static final String BID_KEY = "brief:auction:a1";
 
   @Test
-  void doesNotClearALostBidThatAReaderCharges() {
-    assertThat(createAuction(/* charges= */ true).judgeAllInterleavings(false))
-        .anyMatch(Judgment.Undecided.class::isInstance);
+  void doesNotClearALostBidThatAReaderStoresOrSends() {
+    for (BiConsumer<ModelClient, String> settlement :
+        List.<BiConsumer<ModelClient, String>>of(
+            (client, amount) -> client.set("invoice:a1", amount),
+            (client, amount) -> client.post("/undeclared", "amount=" + amount, ""))) {
+      ModelScenario scenario =
+          createAuction(/* charges= */ false)
+              .withReader(
+                  BID_KEY,
+                  client -> {
+                    settlement.accept(client, client.get(BID_KEY));
+                    return "closed";
+                  });
+
+      assertThat(scenario.judgeAllInterleavings(false)).anyMatch(Judgment.Undecided.class::isInstance);
+    }
+  }
+
+  @Test
+  void doesNotClearAValueWhoseReaderRenewsItsTimeToLive() {
+    ModelScenario scenario =
+        createAuction(/* charges= */ false)
+            .withReader(
+                BID_KEY,
+                client -> {
+                  client.expire(BID_KEY);
+                  return client.get(BID_KEY);
+                });
+
+    assertThat(scenario.judgeAllInterleavings(false)).anyMatch(Judgment.Undecided.class::isInstance);
   }
 
   @Test
@@ -27,7 +55,6 @@ class ExpiringDataTest {
   }
 
   @Test
-  @KnownBug("expiring-data")
   void reportsTheLostBidWithoutADeclaration() {
     assertThat(createAuction(/* charges= */ true).judgeAllInterleavings(false))
         .anyMatch(Judgment.Harmful.class::isInstance);

@@ -31,6 +31,21 @@ final class StaleAnswerScenarios {
     return createBooking("ignores its failed write", (client, user) -> "booked by " + user);
   }
 
+  /** Runs like a cancellation by two users that stores who sent it first. */
+  static ModelScenario createAnonymousBooking() {
+    return ModelScenario.createTwin("the loser of a seat gets an answer that names no owner")
+        .withRequests(
+            "/book?seat=s1&user=",
+            DIFFERENT_USERS,
+            (client, user) -> {
+              if (client.get("seat:s1") != null) {
+                return "taken";
+              }
+              client.compareAndSet("seat:s1", null, user);
+              return "booked";
+            });
+  }
+
   static ModelScenario createSettlement(List<String> users, long amount) {
     return ModelScenario.createTwin(users + " settle " + amount + " and ignore the row count")
         .withValue("earning:e1#state", "open")

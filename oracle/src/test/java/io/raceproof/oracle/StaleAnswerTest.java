@@ -1,5 +1,6 @@
 package io.raceproof.oracle;
 
+import static io.raceproof.oracle.StaleAnswerScenarios.createAnonymousBooking;
 import static io.raceproof.oracle.StaleAnswerScenarios.DIFFERENT_USERS;
 import static io.raceproof.oracle.StaleAnswerScenarios.SAME_USER;
 import static io.raceproof.oracle.StaleAnswerScenarios.createBooking;
@@ -21,7 +22,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class StaleAnswerTest {
   static Stream<ModelScenario> streamRaces() {
     return Stream.of(
-        createUncheckedBooking(),
+        createAnonymousBooking(),
         createSettlement(DIFFERENT_USERS, 1),
         createSettlement(SAME_USER, 100),
         createSettlement(DIFFERENT_USERS, 100)
@@ -64,9 +65,15 @@ class StaleAnswerTest {
   }
 
   @Test
+  void reportsALostClaimThatTheAnswerConfirms() {
+    assertThat(createUncheckedBooking().judgeAllInterleavings(true))
+        .anyMatch(Judgment.Harmful.class::isInstance);
+  }
+
+  @Test
   void reportsALostClaimOnABusinessKey() {
     assertThat(
-            createUncheckedBooking()
+            createAnonymousBooking()
                 .withResource("seat:*", ResourceDeclaration.Kind.BUSINESS)
                 .judgeAllInterleavings(true))
         .anyMatch(Judgment.Harmful.class::isInstance);

@@ -92,8 +92,45 @@ public final class DependencyGraph {
     // The result of an atomic update is blamed only if no plain read is stale.
     List<Edge> reads =
         edges.stream().filter(edge -> edge.source().getType() == AccessType.READ).toList();
-    return reads.isEmpty() ? edges : reads;
+    if (!reads.isEmpty()) {
+      return reads;
+    }
+    List<Edge> rereads =
+        comparison
+            .streamActors()
+            .flatMap(
+                actor ->
+                    streamInterruptedRereads(actor)
+                        .filter(edge -> new RepeatedCompletion(comparison).involvesActor(actor) || (edges.isEmpty() && edge.source().overlaps(edge.target())))
+                        .limit(1))
+            .toList();
+    return rereads.isEmpty() ? edges : rereads;
   }
+
+  /** Streams the writes of {@code actor} that another's follows before the actor reads that one. */
+  private Stream<Edge> streamInterruptedRereads(int actor) {
+    Observation suspect = comparison.getSuspect();
+    return suspect
+        .streamAccesses(actor)
+        .filter(read -> read.getType() == AccessType.READ)
+        .flatMap(
+            read ->
+                suspect
+                    .streamAccesses()
+                    .filter(other -> other.isWrite() && other.getActor() >= 0 && other.getActor() != actor && other.index() < read.index() && other.overlaps(read))
+                    .flatMap(other -> findEarlierWrite(actor, other).map(own -> new Edge(own, other, read.index())).stream()));
+  }
+
+  /** Finds a write of {@code actor} before {@code other}, which the actor of that write reads. */
+  private Optional<StepAccess> findEarlierWrite(int actor, StepAccess other) {
+    Observation suspect = comparison.getSuspect();
+    return suspect
+        .streamAccesses(actor)
+        .filter(own -> own.isWrite() && own.index() < other.index())
+        .filter(own -> suspect.streamAccesses(other.getActor()).anyMatch(read -> read.getType() == AccessType.READ && read.overlaps(own)))
+        .findFirst();
+  }
+
 
   /**
    * Returns, for each actor that has one, a write to the key of one of {@code cells} that another

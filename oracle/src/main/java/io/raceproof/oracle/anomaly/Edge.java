@@ -14,6 +14,11 @@ public record Edge(StepAccess source, StepAccess target, int endIndex) {
     return source.getActor();
   }
 
+  /** Whether {@code target} changes what {@code source} read, as opposed to another part of its key. */
+  public boolean startsWithRead() {
+    return source.getType().isRead() && (!source.isWrite() || source.overlaps(target));
+  }
+
   /** Whether {@code target} took effect inside the span. */
   public boolean interruptsSpan() {
     return target.index() < endIndex;

@@ -78,7 +78,7 @@ public final class Phrases {
               Site reader = edge.source().getSite();
               Site writer = edge.target().getSite();
               return describeSite(reader)
-                  + " reads "
+                  + (edge.startsWithRead() ? " reads " : " writes ")
                   + edge.source().getKey().key()
                   + " before a write by "
                   + (describeSite(reader).equals(describeSite(writer))

@@ -1,5 +1,6 @@
 package io.raceproof.oracle.consequence;
 
+import java.util.Collections;
 import io.raceproof.oracle.anomaly.Comparison;
 import io.raceproof.oracle.anomaly.Phrases;
 import io.raceproof.oracle.experiment.Experiment;
@@ -79,6 +80,25 @@ public record Healing(Comparison comparison) {
             });
   }
 
+  /**
+   * Whether each request stores a value of its own in {@code cell}, and sends it nowhere else. The
+   * key is then no cache, whose staleness the design may accept.
+   */
+  public boolean holdsOnlyCopy(Cell cell) {
+    return comparison.streamActors().allMatch(actor -> holdsOnlyCopy(cell, actor));
+  }
+
+  private boolean holdsOnlyCopy(Cell cell, int actor) {
+    Observation alone = comparison.getSoloRun(actor);
+    return !comparison.isReadOnly(actor)
+        && !Collections.disjoint(comparison.getInputs().collectOwnWords(actor), alone.collectWords(cell))
+        && alone.getCalls().isEmpty()
+        && alone
+            .streamAccesses()
+            .filter(write -> write.isWrite() && !write.access().isUnitIncrement())
+            .allMatch(write -> write.getKey().equals(cell.getKey()));
+  }
+
   /** Whether a reader causes a declared effect with other arguments than after any serial order. */
   public boolean reachesEffect(Cell cell) {
     Probes probes = new Probes(comparison);
@@ -103,7 +123,7 @@ public record Healing(Comparison comparison) {
                                         && Probes.haveOtherEffects(first, second))));
   }
 
-  /** Whether a reader's declared effects differ from those after some serial order. */
+  /** Whether a reader's calls or lasting writes differ from those after some serial order. */
   public boolean mayChangeEffect(Cell cell) {
     Probes probes = new Probes(comparison);
     return probes
@@ -119,7 +139,32 @@ public record Healing(Comparison comparison) {
                                 probe,
                                 getSuspectExperiment(),
                                 serial.toExperiment(),
-                                Probes::haveOtherEffects)));
+                                (actual, expected) -> actual.listDifferences(expected).stream().anyMatch(other -> isLastingResult(other, actual) || isLastingResult(other, expected)))));
+  }
+
+  /** A reader's count of its own requests or cache hits is no result. */
+  private boolean isLastingResult(Cell cell, Observation probed) {
+    return !cell.isState()
+        || (!probed.streamEntries(cell).allMatch(this::hasShortTtl)
+            && !comparison.getContext().isDeclared(cell, ResourceDeclaration.Kind.BOOKKEEPING)
+            && probed
+                .streamWrites(cell)
+                .anyMatch(write -> !write.access().isUnitIncrement() || comparison.getContext().isBusiness(cell))
+            && !comparison.getSuspect().isWritten(cell));
+  }
+
+  /** Whether a reader restarts the time to live of the key of {@code cell} without changing it. */
+  public boolean isRenewedByReader(Cell cell) {
+    Probes probes = new Probes(comparison);
+    Predicate<StepAccess> setsTtl = access -> access.getResource().field().equals(Resource.TTL_FIELD);
+    return probes
+        .streamProbes(cell)
+        .flatMap(probe -> probes.runProbe(probe, getSuspectExperiment()).stream())
+        .anyMatch(
+            probed ->
+                probed.getValue(cell) != null
+                    && probed.streamAccesses(cell).anyMatch(setsTtl)
+                    && probed.streamWrites(cell).allMatch(setsTtl));
   }
 
   /**
@@ -138,8 +183,12 @@ public record Healing(Comparison comparison) {
   }
 
   public static boolean isDelivered(StepAccess publish, Observation run) {
+    return isDelivered(publish.getEvent(), run);
+  }
+
+  public static boolean isDelivered(Event publish, Observation run) {
     Set<Long> messageIds =
-        publish.getEvent().messages().stream()
+        publish.messages().stream()
             .map(MessageLink::messageId)
             .collect(Collectors.toSet());
     return run.streamEvents()

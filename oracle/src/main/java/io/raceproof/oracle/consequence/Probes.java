@@ -167,6 +167,19 @@ public record Probes(Comparison comparison) {
         .map(probe -> probe.root.site());
   }
 
+  /** Finds another reader whose answer after the suspect run is that after no serial order. */
+  public Optional<Site> findDivergingReader(Cell cell) {
+    return streamProbes(cell)
+        .filter(
+            probe ->
+                !probe.own
+                    && comparison
+                        .streamFullRuns()
+                        .allMatch(serial -> haveOtherResults(probe, comparison.getSuspect().toExperiment(), serial.toExperiment(), Probes::haveOtherAnswers)))
+        .findFirst()
+        .map(probe -> probe.root.site());
+  }
+
   /**
    * Whether a read-only request loses a part of its answer that it has after every serial run, as
    * when a lookup of one row finds two.

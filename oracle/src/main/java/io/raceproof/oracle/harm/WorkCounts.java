@@ -1,5 +1,6 @@
 package io.raceproof.oracle.harm;
 
+import io.raceproof.oracle.anomaly.RepeatedCompletion;
 import io.raceproof.oracle.anomaly.Acceptance;
 import io.raceproof.oracle.anomaly.Comparison;
 import io.raceproof.oracle.consequence.Decisions;
@@ -69,7 +70,7 @@ public record WorkCounts(Comparison comparison) {
     return (countsEvents
             || retried
             || readOnlyRequests
-            || (!undisturbedPath && (shared || allAccepted)))
+            || (!undisturbedPath && (shared || allAccepted) && !new RepeatedCompletion(comparison).writesCell(cell)))
         && new Decisions(comparison).findDependentDecision(List.of(cell)).isEmpty();
   }
 }

@@ -1,5 +1,6 @@
 package io.raceproof.oracle.outcome;
 
+import java.time.Instant;
 import io.raceproof.protocol.event.Resource;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -15,6 +16,18 @@ record Item(Cell.Kind kind, Resource key, List<Leaf> leaves) {
    */
   static List<Item> maskAll(List<Item> items, List<Item> repeated) {
     return maskCounterparts(items, repeated, Item::scoreSimilarity, Item::maskItem);
+  }
+
+  /** Adds {@code label} to each masked leaf whose value in {@code original} it selects. */
+  Item addLabel(Item original, NoiseLabel label) {
+    List<Leaf> labeled = new ArrayList<>(leaves);
+    for (int index = 0; index < leaves.size(); index++) {
+      Leaf leaf = leaves.get(index);
+      if (label.selector().test(original.leaves.get(index).value()) && leaf.value().contains(Tokens.NOISE)) {
+        labeled.set(index, new Leaf(leaf.field(), leaf.path(), leaf.value() + label.text(), leaf.element()));
+      }
+    }
+    return new Item(kind, key, labeled);
   }
 
   private Item maskItem(Item other) {

@@ -1,5 +1,6 @@
 package io.raceproof.oracle.outcome;
 
+import java.time.Instant;
 import io.raceproof.oracle.experiment.Experiment;
 import io.raceproof.oracle.experiment.Laboratory;
 import io.raceproof.oracle.experiment.Subject;
@@ -50,6 +51,7 @@ public final class Observation {
    * @param comparedTtlKeys keys whose time to live actors add to or remove
    * @param indexedKeys keys whose arrays are compared by index
    * @param acceptsTimeouts as in {@link OutsideCall#listAll}
+   * @param noiseLabel selects the masked values that differ from all others
    */
   record Settings(
       Declarations declarations,
@@ -58,6 +60,7 @@ public final class Observation {
       Set<Resource> comparedTtlKeys,
       Set<Resource> indexedKeys,
       boolean acceptsTimeouts,
+      NoiseLabel noiseLabel,
       StoreState seed,
       @Nullable MaskedValues maskedValues) {
     Settings withMasks(Set<Cell> unmasked, MaskedValues values) {
@@ -67,7 +70,7 @@ public final class Observation {
           unmasked,
           comparedTtlKeys,
           indexedKeys,
-          acceptsTimeouts,
+          acceptsTimeouts, noiseLabel,
           seed,
           values);
     }
@@ -114,7 +117,7 @@ public final class Observation {
                         ""),
                     item.leaves()));
     for (int index = 0; index < items.size(); index++) {
-      addCells(items.get(index), masked.get(index), settings);
+      addCells(items.get(index), masked.get(index).addLabel(items.get(index), settings.noiseLabel), settings);
     }
     accessesByActor = accesses.stream().collect(Collectors.groupingBy(StepAccess::getActor));
     accessesByMaskedKey =

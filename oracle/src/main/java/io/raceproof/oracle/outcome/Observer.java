@@ -1,5 +1,6 @@
 package io.raceproof.oracle.outcome;
 
+import java.time.Instant;
 import io.raceproof.oracle.experiment.Experiment;
 import io.raceproof.oracle.experiment.Laboratory;
 import io.raceproof.oracle.experiment.StateEdit;
@@ -46,7 +47,7 @@ public final class Observer {
   private @Nullable Map<Cell, StateEdit> counterShifts;
 
   public Observer(Trial trial, Laboratory laboratory, Declarations declarations) {
-    this(trial, laboratory, declarations, Set.of(), /* acceptsTimeouts= */ false);
+    this(trial, laboratory, declarations, Set.of(), /* acceptsTimeouts= */ false, NoiseLabel.NONE);
   }
 
   private Observer(
@@ -54,7 +55,7 @@ public final class Observer {
       Laboratory laboratory,
       Declarations declarations,
       Set<Resource> indexedKeys,
-      boolean acceptsTimeouts) {
+      boolean acceptsTimeouts, NoiseLabel noiseLabel) {
     this.trial = trial;
     this.laboratory = laboratory;
     rawSettings =
@@ -64,7 +65,7 @@ public final class Observer {
             Set.of(),
             findComparedTtlKeys(trial, laboratory),
             indexedKeys,
-            acceptsTimeouts,
+            acceptsTimeouts, noiseLabel,
             trial.seed(),
             null);
   }
@@ -79,13 +80,19 @@ public final class Observer {
   /** Returns an observer for which a repeatable effect that timed out has been accepted. */
   public Observer withAcceptedTimeouts() {
     return new Observer(
-        trial, laboratory, rawSettings.declarations(), Set.of(), /* acceptsTimeouts= */ true);
+        trial, laboratory, rawSettings.declarations(), Set.of(), /* acceptsTimeouts= */ true, NoiseLabel.NONE);
   }
 
   /** Returns an observer for which each index of an array in {@code key} is a cell. */
   public Observer withIndexedKey(Resource key) {
     return new Observer(
-        trial, laboratory, rawSettings.declarations(), Set.of(key), /* acceptsTimeouts= */ false);
+        trial, laboratory, rawSettings.declarations(), Set.of(key), /* acceptsTimeouts= */ false, NoiseLabel.NONE);
+  }
+
+  /** Returns an observer that tells the masked values that {@code label} selects from the others. */
+  public Observer withNoiseLabel(NoiseLabel label) {
+    return new Observer(
+        trial, laboratory, rawSettings.declarations(), Set.of(), /* acceptsTimeouts= */ false, label);
   }
 
   public Observation observeSeed() {

@@ -1,0 +1,73 @@
+package io.raceproof.oracle;
+
+import io.raceproof.protocol.config.ResourceDeclaration;
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+/** Masking makes all generated ids equal, although it matters which request's id is used. */
+class GeneratedIdTest {
+  private static final List<String> AMOUNTS = List.of("70", "80");
+
+  @Test
+  void reportsTwoChargesOfOneGeneratedOrder() {
+    assertThat(createCheckout(/* rereads= */ true).judgeAllInterleavings(false))
+        .anyMatch(Judgment.Harmful.class::isInstance);
+  }
+
+  @Test
+  void clearsRequestsThatChargeTheirOwnOrders() {
+    assertThat(createCheckout(/* rereads= */ false).judgeAllInterleavings(true))
+        .hasOnlyElementsOfType(Judgment.Harmless.class);
+  }
+
+  @Test
+  void doesNotClearAValueWithAnotherRequestsChecksum() {
+    ModelScenario scenario =
+        createLabels()
+            .withReader(
+                "label:a1",
+                client -> Boolean.toString(computeChecksum(client.get("label:a1")).equals(client.get("checksum:a1"))));
+
+    assertThat(scenario.judgeAllInterleavings(false)).anyMatch(Judgment.Undecided.class::isInstance);
+  }
+
+  @Test
+  void clearsGeneratedValuesThatNoReaderRelates() {
+    assertThat(createLabels().judgeAllInterleavings(true)).hasOnlyElementsOfType(Judgment.Harmless.class);
+  }
+
+  private static ModelScenario createCheckout(boolean rereads) {
+    return ModelScenario.createTwin("a checkout of the current order")
+        .withRequests(
+            "/checkout?account=a1&amount=",
+            AMOUNTS,
+            (client, amount) -> {
+              String created = generateId(client);
+              client.set("current:a1", created);
+              String current = client.get("current:a1");
+              client.post("/charges", "order=" + (rereads ? current : created) + "&amount=" + amount, "");
+              return "paid";
+            });
+  }
+
+  private static ModelScenario createLabels() {
+    return ModelScenario.createTwin("a label and its checksum")
+        .withRequests(
+            "/label?account=a1&amount=",
+            AMOUNTS,
+            (client, amount) -> {
+              String label = generateId(client);
+              client.set("label:a1", label);
+              client.set("checksum:a1", computeChecksum(label));
+              return "stored";
+            });
+  }
+
+  private static String generateId(ModelClient client) {
+    return "o" + client.createRandom().nextInt(1_000_000);
+  }
+
+  private static String computeChecksum(String label) {
+    return "c" + Integer.toUnsignedString(String.valueOf(label).hashCode());
+  }
+}
