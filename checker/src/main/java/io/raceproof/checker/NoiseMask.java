@@ -21,7 +21,9 @@ import java.util.stream.Collectors;
 final class NoiseMask {
   /** A timestamp is two words, because a database's clock repeats only its date. */
   private static final Pattern WORD =
-      Pattern.compile("\\d{4}-\\d\\d-\\d\\d(?=[T ]\\d)|(?<=\\d{4}-\\d\\d-\\d\\d)[T ][\\d:.]+Z?|[\\p{L}\\p{N}-]+");
+      Pattern.compile(
+          "\\d{4}-\\d\\d-\\d\\d(?=[T ]\\d)|(?<=\\d{4}-\\d\\d-\\d\\d)[T ][\\d:.]+Z?|[\\p{L}\\p{N}-]+");
+
   private static final String PLACEHOLDER = "\0";
 
   private final Projection projection;

@@ -160,8 +160,7 @@ record Attribution(Comparison comparison, Violation violation, Assessment assess
     Observation suspect = comparison.getSuspect();
     Edge edge = getEdge();
     Map<Integer, ScheduleStep.Mark> marks = new TreeMap<>();
-    boolean replaced =
-        violation.kind() == Violation.Kind.REVERSED_WRITES || !edge.startsWithRead();
+    boolean replaced = violation.kind() == Violation.Kind.REVERSED_WRITES || !edge.startsWithRead();
     marks.put(
         edge.source().index(),
         !replaced

@@ -96,10 +96,10 @@ final class BenignDifferences {
           .contains(cell)) {
         continue;
       }
-      if (differs
-          && healing.mayChangeEffect(cell)) {
+      if (differs && healing.mayChangeEffect(cell)) {
         cellsWithEffects.add(cell);
-        addDoubt(comparison, cell, "a reader's call or lasting write depends on that until it expires");
+        addDoubt(
+            comparison, cell, "a reader's call or lasting write depends on that until it expires");
       } else if (carried && !countsRequests(comparison, cell)) {
         addDoubt(comparison, cell, "each write restarts its time to live, so that may last");
       } else if (differs && healing.isRenewedByReader(cell)) {

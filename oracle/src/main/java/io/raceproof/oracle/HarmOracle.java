@@ -1,8 +1,5 @@
 package io.raceproof.oracle;
 
-import io.raceproof.oracle.outcome.NoiseLabel;
-import java.time.Instant;
-import io.raceproof.oracle.anomaly.RepeatedCompletion;
 import io.raceproof.invariant.InvariantEvaluator;
 import io.raceproof.oracle.anomaly.Acceptance;
 import io.raceproof.oracle.anomaly.Comparison;
@@ -10,6 +7,7 @@ import io.raceproof.oracle.anomaly.Context;
 import io.raceproof.oracle.anomaly.DependencyGraph;
 import io.raceproof.oracle.anomaly.Edge;
 import io.raceproof.oracle.anomaly.Phrases;
+import io.raceproof.oracle.anomaly.RepeatedCompletion;
 import io.raceproof.oracle.consequence.Decisions;
 import io.raceproof.oracle.consequence.Healing;
 import io.raceproof.oracle.experiment.Laboratory;
@@ -34,6 +32,7 @@ import io.raceproof.oracle.harm.UnappliedWrites;
 import io.raceproof.oracle.harm.Violation;
 import io.raceproof.oracle.harm.WriteCycles;
 import io.raceproof.oracle.outcome.Cell;
+import io.raceproof.oracle.outcome.NoiseLabel;
 import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.oracle.outcome.Observer;
 import io.raceproof.oracle.outcome.OutsideCall;
@@ -353,7 +352,12 @@ public final class HarmOracle {
         && (cells.isEmpty()
             || !clear
             || wins.isLimitedInTime()
-            || comparison.streamActors().noneMatch(actor -> graph.hasStaleRead(actor) || new RepeatedCompletion(comparison).involvesActor(actor)))) {
+            || comparison
+                .streamActors()
+                .noneMatch(
+                    actor ->
+                        graph.hasStaleRead(actor)
+                            || new RepeatedCompletion(comparison).involvesActor(actor)))) {
       return Optional.empty();
     }
     Violation violation =

@@ -1,31 +1,25 @@
 package io.raceproof.oracle;
 
-import io.raceproof.protocol.event.Protocol;
-import io.raceproof.protocol.run.RunStep;
-import io.raceproof.protocol.event.EventKind;
-import io.raceproof.oracle.outcome.NoiseLabel;
-import io.raceproof.oracle.harm.LostExtensions;
-import java.time.Instant;
 import io.raceproof.oracle.anomaly.Comparison;
 import io.raceproof.oracle.anomaly.Edge;
 import io.raceproof.oracle.anomaly.Phrases;
 import io.raceproof.oracle.consequence.Healing;
 import io.raceproof.oracle.consequence.Probes;
-import io.raceproof.oracle.experiment.Subject;
 import io.raceproof.oracle.harm.Remedies;
 import io.raceproof.oracle.harm.UnappliedAmounts;
 import io.raceproof.oracle.harm.Violation;
 import io.raceproof.oracle.outcome.Cell;
-import io.raceproof.oracle.outcome.Leaf;
+import io.raceproof.oracle.outcome.NoiseLabel;
 import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.oracle.outcome.OutsideCall;
 import io.raceproof.oracle.outcome.StepAccess;
-import io.raceproof.oracle.outcome.Tokens;
 import io.raceproof.protocol.config.ResourceDeclaration;
 import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.finding.Severity;
-import io.raceproof.protocol.run.Perturbation;
+import io.raceproof.protocol.run.RunStep;
 import io.raceproof.protocol.run.StoredValue;
 import java.util.Comparator;
 import java.util.List;
@@ -67,7 +61,7 @@ record HiddenDifferences(Comparison raw, Prover prover) {
         .or(this::findDivergedCopy)
         .or(this::findSecondGrant)
         .or(new MaskedDifferences(raw, prover)::judgeDifference)
-.or(this::findSurplusMessage)
+        .or(this::findSurplusMessage)
         .or(() -> new UnappliedAmounts(raw).findViolation().map(prover::judgeViolation));
   }
 

@@ -1,28 +1,29 @@
 package io.raceproof.oracle;
 
-import io.raceproof.oracle.consequence.Healing;
-import io.raceproof.protocol.config.ResourceDeclaration;
-import io.raceproof.oracle.harm.Remedies;
-import io.raceproof.oracle.anomaly.Phrases;
-import io.raceproof.oracle.consequence.Probes;
-import io.raceproof.protocol.codec.Bytes;
-import io.raceproof.oracle.outcome.StepAccess;
-import io.raceproof.protocol.run.Perturbation;
-import io.raceproof.oracle.outcome.Leaf;
-import io.raceproof.oracle.outcome.Tokens;
-import io.raceproof.oracle.outcome.Observation;
-import io.raceproof.oracle.experiment.Subject;
-import io.raceproof.oracle.outcome.Cell;
-import io.raceproof.oracle.outcome.NoiseLabel;
-import io.raceproof.oracle.harm.LostExtensions;
 import io.raceproof.oracle.anomaly.Comparison;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import io.raceproof.oracle.anomaly.Phrases;
+import io.raceproof.oracle.consequence.Healing;
+import io.raceproof.oracle.consequence.Probes;
+import io.raceproof.oracle.experiment.Subject;
+import io.raceproof.oracle.harm.LostExtensions;
+import io.raceproof.oracle.harm.Remedies;
+import io.raceproof.oracle.outcome.Cell;
+import io.raceproof.oracle.outcome.Leaf;
+import io.raceproof.oracle.outcome.NoiseLabel;
+import io.raceproof.oracle.outcome.Observation;
+import io.raceproof.oracle.outcome.StepAccess;
+import io.raceproof.oracle.outcome.Tokens;
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.config.ResourceDeclaration;
+import io.raceproof.protocol.run.Perturbation;
 import java.util.Comparator;
-import java.util.Set;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
 /**
  * Finds differences among the times and generated values that masking makes equal.
  *
@@ -34,7 +35,9 @@ record MaskedDifferences(Comparison raw, HiddenDifferences.Prover prover) {
             new LostExtensions(raw).streamThresholds().map(NoiseLabel::ofTimesAfter),
             findSharedId().stream().map(NoiseLabel::ofId))
         .map(prover::judgeLabeled)
-        .filter(judgment -> judgment instanceof Judgment.Harmful || judgment instanceof Judgment.Undecided)
+        .filter(
+            judgment ->
+                judgment instanceof Judgment.Harmful || judgment instanceof Judgment.Undecided)
         .findFirst()
         .or(this::findMixedValues);
   }
@@ -57,13 +60,22 @@ record MaskedDifferences(Comparison raw, HiddenDifferences.Prover prover) {
   /** Finds a generated word that every actor sends on its usual path, as in no serial order. */
   private Optional<String> findSharedId() {
     Observation suspect = raw.getSuspect();
-    if (!raw.streamActors().allMatch(actor -> suspect.getBehavior(actor).listOperationKeys().equals(raw.getSoloBehavior(actor).listOperationKeys()))) {
+    if (!raw.streamActors()
+        .allMatch(
+            actor ->
+                suspect
+                    .getBehavior(actor)
+                    .listOperationKeys()
+                    .equals(raw.getSoloBehavior(actor).listOperationKeys()))) {
       return Optional.empty();
     }
     Set<String> words = collectSharedWords(suspect);
     raw.streamFullRuns().forEach(serial -> words.removeAll(collectSharedWords(serial)));
     return words.stream()
-        .filter(word -> holdsWord(suspect, word) && !holdsWord(raw.getObserver().observeMasked(suspect.getSubject()), word))
+        .filter(
+            word ->
+                holdsWord(suspect, word)
+                    && !holdsWord(raw.getObserver().observeMasked(suspect.getSubject()), word))
         .max(Comparator.comparingInt(String::length));
   }
 
@@ -76,8 +88,14 @@ record MaskedDifferences(Comparison raw, HiddenDifferences.Prover prover) {
   private static Set<String> collectSentWords(Observation run, int actor) {
     return Tokens.collectWords(
         Stream.concat(
-            run.streamAccesses(actor).filter(StepAccess::isWrite).map(write -> write.getEvent().operation().request()).distinct().map(Bytes::toUtf8),
-            run.getCalls().stream().filter(call -> call.getActor() == actor).flatMap(call -> call.collectArgumentWords().stream())));
+            run.streamAccesses(actor)
+                .filter(StepAccess::isWrite)
+                .map(write -> write.getEvent().operation().request())
+                .distinct()
+                .map(Bytes::toUtf8),
+            run.getCalls().stream()
+                .filter(call -> call.getActor() == actor)
+                .flatMap(call -> call.collectArgumentWords().stream())));
   }
 
   private static boolean holdsWord(Observation run, String word) {
@@ -86,30 +104,38 @@ record MaskedDifferences(Comparison raw, HiddenDifferences.Prover prover) {
 
   /** Two cells keep the generated values of different actors, and a reader notices that. */
   private Optional<Judgment> findMixedValues() {
-    List<Cell> cells = raw.streamActors().flatMap(actor -> streamWinningCells(actor).limit(1)).toList();
+    List<Cell> cells =
+        raw.streamActors().flatMap(actor -> streamWinningCells(actor).limit(1)).toList();
     if (cells.size() < 2) {
       return Optional.empty();
     }
-    List<Cell> generated = raw.streamActors().flatMap(actor -> streamWinningCells(actor).filter(this::isGeneratedId).limit(1)).toList();
+    List<Cell> generated =
+        raw.streamActors()
+            .flatMap(actor -> streamWinningCells(actor).filter(this::isGeneratedId).limit(1))
+            .toList();
     return generated.stream()
         .filter(cell -> generated.size() > 1)
         .flatMap(
             cell ->
                 new Probes(raw)
-                    .findDivergingReader(cell)
-                    .<Judgment>map(
-                        reader ->
-                            new Judgment.Undecided(
-                                generated.stream().map(Phrases::describeCell).collect(Collectors.joining(" and "))
-                                    + " end with the generated values of different requests, and "
-                                    + Phrases.describeSite(reader)
-                                    + " then answers as after no serial order",
-                                Remedies.declareHarmless(raw, cell)))
-                    .stream())
+                        .findDivergingReader(cell)
+                        .<Judgment>map(
+                            reader ->
+                                new Judgment.Undecided(
+                                    generated.stream()
+                                            .map(Phrases::describeCell)
+                                            .collect(Collectors.joining(" and "))
+                                        + " end with the generated values of different requests, and "
+                                        + Phrases.describeSite(reader)
+                                        + " then answers as after no serial order",
+                                    Remedies.declareHarmless(raw, cell)))
+                        .stream())
         .findFirst();
   }
 
-  /** Streams the lasting cells that every actor changes, and that keep the value of {@code actor}. */
+  /**
+   * Streams the lasting cells that every actor changes, and that keep the value of {@code actor}.
+   */
   private Stream<Cell> streamWinningCells(int actor) {
     return raw.getSuspect()
         .streamCells()
@@ -120,7 +146,8 @@ record MaskedDifferences(Comparison raw, HiddenDifferences.Prover prover) {
                         .allMatch(
                             other ->
                                 !raw.getSoloRun(other).agreesOn(cell, raw.getSeed())
-                                    && raw.getSoloRun(other).agreesOn(cell, raw.getSuspect()) == (other == actor))
+                                    && raw.getSoloRun(other).agreesOn(cell, raw.getSuspect())
+                                        == (other == actor))
                     && !raw.getContext().isDeclared(cell, ResourceDeclaration.Kind.BOOKKEEPING)
                     && !new Healing(raw).expiresInTime(cell));
   }

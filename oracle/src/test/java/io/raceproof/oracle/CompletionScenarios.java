@@ -1,38 +1,38 @@
 package io.raceproof.oracle;
 
-import java.util.function.Consumer;
 import java.util.List;
+import java.util.function.Consumer;
+
 /** Requests that write their part, and then take a longer path if they see another's. */
 final class CompletionScenarios {
   private CompletionScenarios() {}
 
   static ModelScenario createReservation() {
-    return
-        ModelScenario.createTwin("a tentative reservation")
-            .withValue("reserved:i1", 0)
-            .withRequests(
-                "/reserve?item=i1&user=",
-                List.of("u1", "u2"),
-                (client, user) -> {
-                  client.increment("reserved:i1", 1);
-                  if (client.getNumber("reserved:i1") <= 1) {
-                    return "reserved";
-                  }
-                  client.increment("reserved:i1", -1);
-                  client.append("refusals:i1", user);
-                  return "sold out";
-                });
+    return ModelScenario.createTwin("a tentative reservation")
+        .withValue("reserved:i1", 0)
+        .withRequests(
+            "/reserve?item=i1&user=",
+            List.of("u1", "u2"),
+            (client, user) -> {
+              client.increment("reserved:i1", 1);
+              if (client.getNumber("reserved:i1") <= 1) {
+                return "reserved";
+              }
+              client.increment("reserved:i1", -1);
+              client.append("refusals:i1", user);
+              return "sold out";
+            });
+  }
 
-}
-
-static ModelScenario createIdempotentApproval() {
+  static ModelScenario createIdempotentApproval() {
     Consumer<ModelClient> completion =
         client -> {
           client.set("state:i1", "approved");
           client.post("/charges", "invoice=i1", "i1");
         };
 
-return createApproval(completion, "complete");}
+    return createApproval(completion, "complete");
+  }
 
   static ModelScenario createApproval(Consumer<ModelClient> completion, String finalAnswer) {
     return ModelScenario.createTwin("two approvals")

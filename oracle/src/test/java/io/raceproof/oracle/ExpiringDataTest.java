@@ -1,11 +1,10 @@
 package io.raceproof.oracle;
 
-import java.util.function.BiConsumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.config.ResourceDeclaration;
-import io.raceproof.testsupport.KnownBug;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 
 /** A reader's effect outlasts the key that it reads. */
@@ -27,7 +26,8 @@ class ExpiringDataTest {
                     return "closed";
                   });
 
-      assertThat(scenario.judgeAllInterleavings(false)).anyMatch(Judgment.Undecided.class::isInstance);
+      assertThat(scenario.judgeAllInterleavings(false))
+          .anyMatch(Judgment.Undecided.class::isInstance);
     }
   }
 
@@ -42,7 +42,8 @@ class ExpiringDataTest {
                   return client.get(BID_KEY);
                 });
 
-    assertThat(scenario.judgeAllInterleavings(false)).anyMatch(Judgment.Undecided.class::isInstance);
+    assertThat(scenario.judgeAllInterleavings(false))
+        .anyMatch(Judgment.Undecided.class::isInstance);
   }
 
   @Test

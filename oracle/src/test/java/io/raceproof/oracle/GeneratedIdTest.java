@@ -1,9 +1,10 @@
 package io.raceproof.oracle;
 
-import io.raceproof.protocol.config.ResourceDeclaration;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import org.junit.jupiter.api.Test;
+
 /** Masking makes all generated ids equal, although it matters which request's id is used. */
 class GeneratedIdTest {
   private static final List<String> AMOUNTS = List.of("70", "80");
@@ -26,14 +27,18 @@ class GeneratedIdTest {
         createLabels()
             .withReader(
                 "label:a1",
-                client -> Boolean.toString(computeChecksum(client.get("label:a1")).equals(client.get("checksum:a1"))));
+                client ->
+                    Boolean.toString(
+                        computeChecksum(client.get("label:a1")).equals(client.get("checksum:a1"))));
 
-    assertThat(scenario.judgeAllInterleavings(false)).anyMatch(Judgment.Undecided.class::isInstance);
+    assertThat(scenario.judgeAllInterleavings(false))
+        .anyMatch(Judgment.Undecided.class::isInstance);
   }
 
   @Test
   void clearsGeneratedValuesThatNoReaderRelates() {
-    assertThat(createLabels().judgeAllInterleavings(true)).hasOnlyElementsOfType(Judgment.Harmless.class);
+    assertThat(createLabels().judgeAllInterleavings(true))
+        .hasOnlyElementsOfType(Judgment.Harmless.class);
   }
 
   private static ModelScenario createCheckout(boolean rereads) {
@@ -45,7 +50,8 @@ class GeneratedIdTest {
               String created = generateId(client);
               client.set("current:a1", created);
               String current = client.get("current:a1");
-              client.post("/charges", "order=" + (rereads ? current : created) + "&amount=" + amount, "");
+              client.post(
+                  "/charges", "order=" + (rereads ? current : created) + "&amount=" + amount, "");
               return "paid";
             });
   }

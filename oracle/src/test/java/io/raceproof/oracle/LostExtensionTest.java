@@ -1,15 +1,19 @@
 package io.raceproof.oracle;
 
-import io.raceproof.oracle.outcome.Tokens;
-import java.util.Objects;
-import java.time.Duration;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.raceproof.protocol.config.ResourceDeclaration;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raceproof.oracle.outcome.Tokens;
+import io.raceproof.protocol.config.ResourceDeclaration;
+import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
-/** Each renewal appends a period that starts at the latest end, so its element depends on the clock. */
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Each renewal appends a period that starts at the latest end, so its element depends on the clock.
+ */
 class LostExtensionTest {
   private static final String PERIODS_KEY = "periods:a1";
 
@@ -18,13 +22,19 @@ class LostExtensionTest {
     ModelScenario scenario = createRenewals(Duration.ofDays(30));
 
     assertThat(scenario.judgeAllInterleavings(true)).anyMatch(Judgment.Undecided.class::isInstance);
-    assertThat(scenario.withResource("periods:*", ResourceDeclaration.Kind.BUSINESS).judgeAllInterleavings(true))
+    assertThat(
+            scenario
+                .withResource("periods:*", ResourceDeclaration.Kind.BUSINESS)
+                .judgeAllInterleavings(true))
         .anyMatch(Judgment.Harmful.class::isInstance);
   }
 
   @Test
   void clearsABookkeepingKey() {
-    assertThat(createRenewals(Duration.ofDays(30)).withResource("periods:*", ResourceDeclaration.Kind.BOOKKEEPING).judgeAllInterleavings(true))
+    assertThat(
+            createRenewals(Duration.ofDays(30))
+                .withResource("periods:*", ResourceDeclaration.Kind.BOOKKEEPING)
+                .judgeAllInterleavings(true))
         .hasOnlyElementsOfTypes(Judgment.Harmless.class, Judgment.Benign.class);
   }
 

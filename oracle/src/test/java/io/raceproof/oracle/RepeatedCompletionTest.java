@@ -1,15 +1,15 @@
 package io.raceproof.oracle;
 
+import static io.raceproof.oracle.CompletionScenarios.createApproval;
 import static io.raceproof.oracle.CompletionScenarios.createIdempotentApproval;
 import static io.raceproof.oracle.CompletionScenarios.createReservation;
-import static io.raceproof.oracle.CompletionScenarios.createApproval;
-import java.util.function.Consumer;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.raceproof.protocol.config.ResourceDeclaration;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
+
+import io.raceproof.protocol.config.ResourceDeclaration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** Each request records its part, and the one that finds all parts completes the work. */
 class RepeatedCompletionTest {
   private static final String PAYOUTS_KEY = "payouts:i1";
@@ -17,17 +17,24 @@ class RepeatedCompletionTest {
   @ParameterizedTest
   @ValueSource(strings = {"complete", "waiting"})
   void doesNotClearASecondPayout(String finalAnswer) {
-    ModelScenario scenario = createApproval(client -> client.append(PAYOUTS_KEY, "i1 5000"), finalAnswer);
+    ModelScenario scenario =
+        createApproval(client -> client.append(PAYOUTS_KEY, "i1 5000"), finalAnswer);
 
-    assertThat(scenario.judgeAllInterleavings(false)).anyMatch(Judgment.Undecided.class::isInstance);
-    assertThat(scenario.withResource("payouts:*", ResourceDeclaration.Kind.BUSINESS).judgeAllInterleavings(false))
+    assertThat(scenario.judgeAllInterleavings(false))
+        .anyMatch(Judgment.Undecided.class::isInstance);
+    assertThat(
+            scenario
+                .withResource("payouts:*", ResourceDeclaration.Kind.BUSINESS)
+                .judgeAllInterleavings(false))
         .anyMatch(Judgment.Harmful.class::isInstance);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"complete", "waiting"})
   void reportsASecondCharge(String finalAnswer) {
-    assertThat(createApproval(client -> client.post("/charges", "invoice=i1", ""), finalAnswer).judgeAllInterleavings(false))
+    assertThat(
+            createApproval(client -> client.post("/charges", "invoice=i1", ""), finalAnswer)
+                .judgeAllInterleavings(false))
         .anyMatch(Judgment.Harmful.class::isInstance);
   }
 
@@ -53,7 +60,7 @@ class RepeatedCompletionTest {
 
   @Test
   void doesNotReportTwoRequestsThatBothUndoTheirReservation() {
-    assertThat(createReservation().judgeAllInterleavings(true)).noneMatch(Judgment.Harmful.class::isInstance);
+    assertThat(createReservation().judgeAllInterleavings(true))
+        .noneMatch(Judgment.Harmful.class::isInstance);
   }
-
 }

@@ -1,8 +1,8 @@
 package io.raceproof.oracle;
 
-import static io.raceproof.oracle.StaleAnswerScenarios.createAnonymousBooking;
 import static io.raceproof.oracle.StaleAnswerScenarios.DIFFERENT_USERS;
 import static io.raceproof.oracle.StaleAnswerScenarios.SAME_USER;
+import static io.raceproof.oracle.StaleAnswerScenarios.createAnonymousBooking;
 import static io.raceproof.oracle.StaleAnswerScenarios.createBooking;
 import static io.raceproof.oracle.StaleAnswerScenarios.createCancellation;
 import static io.raceproof.oracle.StaleAnswerScenarios.createLimitedFlag;

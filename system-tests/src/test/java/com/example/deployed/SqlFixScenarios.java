@@ -12,7 +12,8 @@ import java.util.Objects;
 /**
  * Races whose fixes read a column or a row that the racy build never touched. Arguments: the
  * service's port and the database's URL. {@code BUILD} is {@code fixed}, {@code broken} for fixes
- * that leave the race, or unset. In a statement, {@code @} stands for the scenario's table.
+ * that leave the race, {@code absent-row} for a lock that holds only while a row is absent, or
+ * unset. In a statement, {@code @} stands for the scenario's table.
  */
 public final class SqlFixScenarios {
   private static final long OVERLAP_MILLIS = 500;
@@ -66,7 +67,9 @@ public final class SqlFixScenarios {
   /** The broken fix locks a row of a table that is empty in production. */
   private void sellUnderLock() throws SQLException, InterruptedException {
     connection.setAutoCommit(false);
-    if (!BUILD.isEmpty()) {
+    if (BUILD.equals("absent-row")) {
+      execute("INSERT INTO product_locks VALUES (1000) ON CONFLICT DO NOTHING");
+    } else if (!BUILD.isEmpty()) {
       String table = BUILD.equals("fixed") ? "products" : "product_locks";
       execute("SELECT id FROM " + table + filter + " FOR UPDATE");
     }

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import redis.clients.jedis.Jedis;
+import redis.clients.jedis.Transaction;
 import redis.clients.jedis.params.SetParams;
 
 /**
@@ -41,8 +42,11 @@ public final class RerunScenarios {
               synchronized (RerunScenarios.class) {
                 redeemCoupon(redis, key);
               }
-            } else if (BUILD.startsWith("lock")) {
+            } else if (BUILD.startsWith("lock")
+                && !(BUILD.equals("lock-unless-exempt") && redis.exists("exempt"))) {
               redeemUnderLock(redis, key);
+            } else if (BUILD.startsWith("retry")) {
+              redeemOptimistically(redis, key);
             } else if (BUILD.equals("backoff")) {
               redeemAfterBackoff(redis, key);
             } else if (!BUILD.equals("idle")) {
@@ -74,6 +78,26 @@ public final class RerunScenarios {
     if (locked || BUILD.equals("lock-released-by-loser")) {
       redis.del("lock:" + key);
     }
+  }
+
+  /** Two requests cannot exhaust the attempts. */
+  private static void redeemOptimistically(Jedis redis, String key) throws InterruptedException {
+    for (int attempt = 0; attempt < 4; attempt++) {
+      redis.watch(key);
+      if (redis.get(key) != null) {
+        return;
+      }
+      Transaction transaction = redis.multi();
+      transaction.set(key, "used");
+      transaction.incrBy(key + ":credit", 25);
+      if (transaction.exec() != null) {
+        return;
+      }
+    }
+    if (BUILD.equals("retry-then-refuse")) {
+      throw new ScenarioServer.Refusal();
+    }
+    redeemCoupon(redis, key);
   }
 
   /** A request that overlaps another waits on a timer which the sandbox does not control. */

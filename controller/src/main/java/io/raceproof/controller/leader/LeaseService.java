@@ -79,7 +79,11 @@ final class LeaseService implements ReplayQueue {
     }
   }
 
-  LeaseService(StateAccess access, NodeService nodes, UntestedClasses untested, WithdrawalPolicy withdrawals) {
+  LeaseService(
+      StateAccess access,
+      NodeService nodes,
+      UntestedClasses untested,
+      WithdrawalPolicy withdrawals) {
     this.withdrawals = withdrawals;
     this.access = access;
     this.nodes = nodes;
@@ -202,7 +206,12 @@ final class LeaseService implements ReplayQueue {
               access.getTime()));
     } else {
       access.commitCommand(
-          new StateCommand.CompleteJob(jobId, withdrawals.restrictVerdict(jobId, verdict, inputs), fingerprints, inputs, access.getTime()));
+          new StateCommand.CompleteJob(
+              jobId,
+              withdrawals.restrictVerdict(jobId, verdict, inputs),
+              fingerprints,
+              inputs,
+              access.getTime()));
     }
   }
 

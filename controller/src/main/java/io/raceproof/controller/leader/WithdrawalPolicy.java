@@ -1,20 +1,20 @@
 package io.raceproof.controller.leader;
 
-import io.raceproof.protocol.config.ResourceDeclaration;
-import io.raceproof.protocol.witness.ConflictSummary;
-import io.raceproof.protocol.json.CompressedJson;
-import io.raceproof.protocol.witness.Candidate;
-import io.raceproof.controller.state.KeptCandidate;
-import io.raceproof.protocol.finding.FindingState;
-import io.raceproof.controller.state.Report;
 import io.raceproof.controller.state.ControllerState;
-import io.raceproof.protocol.cluster.ReplayInputs;
-import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.controller.state.Job;
+import io.raceproof.controller.state.KeptCandidate;
+import io.raceproof.controller.state.Report;
+import io.raceproof.protocol.cluster.ReplayInputs;
 import io.raceproof.protocol.config.Configuration;
+import io.raceproof.protocol.config.ResourceDeclaration;
+import io.raceproof.protocol.finding.FindingState;
+import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.witness.Candidate;
+import io.raceproof.protocol.witness.ConflictSummary;
 import java.io.IOException;
-import java.util.function.Supplier;
 import java.util.Optional;
+import java.util.function.Supplier;
+
 /**
  * A {@code benign} verdict on a {@code bookkeeping} key holds only for declared keys. It must not
  * withdraw a report that was also proven on an undeclared key, whose candidate may be gone.
@@ -30,7 +30,11 @@ record WithdrawalPolicy(StateAccess access, Supplier<Configuration> configuratio
     }
     Optional<UndeclaredProof> proof =
         access.callLocked(
-            state -> state.getJobs().findJob(jobId).flatMap(job -> findUndeclaredProof(state, job, inputs)));
+            state ->
+                state
+                    .getJobs()
+                    .findJob(jobId)
+                    .flatMap(job -> findUndeclaredProof(state, job, inputs)));
     return proof.isPresent() && hasBookkeepingKey(proof.get().job)
         ? new Verdict.Inconclusive(
             verdict.describeReason() + ", but the harm was also proven on " + proof.get().key,
@@ -38,10 +42,14 @@ record WithdrawalPolicy(StateAccess access, Supplier<Configuration> configuratio
         : verdict;
   }
 
-  private Optional<UndeclaredProof> findUndeclaredProof(ControllerState state, Job job, ReplayInputs inputs) {
+  private Optional<UndeclaredProof> findUndeclaredProof(
+      ControllerState state, Job job, ReplayInputs inputs) {
     Optional<Report> report =
         state.getSignatures().isRetry(job)
-            ? state.getSignatures().getHistory(job.witness().signature()).findReport(state.getReports())
+            ? state
+                .getSignatures()
+                .getHistory(job.witness().signature())
+                .findReport(state.getReports())
             : state.getReports().findReport(job.groupId());
     return report.stream()
         .filter(found -> !hasBenignCandidate(state, found, job, inputs))
@@ -67,7 +75,9 @@ record WithdrawalPolicy(StateAccess access, Supplier<Configuration> configuratio
 
   private boolean hasBookkeepingKey(Job job) throws IOException {
     Candidate candidate = StoredBundle.readValue(access, job.candidate(), Candidate.class);
-    return ConflictSummary.of(candidate).resources().stream().limit(1).anyMatch(this::isBookkeeping);
+    return ConflictSummary.of(candidate).resources().stream()
+        .limit(1)
+        .anyMatch(this::isBookkeeping);
   }
 
   private boolean isBookkeeping(String key) {

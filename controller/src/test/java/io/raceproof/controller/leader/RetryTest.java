@@ -1,10 +1,5 @@
 package io.raceproof.controller.leader;
 
-import io.raceproof.protocol.config.Declarations;
-import io.raceproof.protocol.config.Configuration;
-import io.raceproof.protocol.config.Glob;
-import io.raceproof.protocol.config.ResourceDeclaration;
-import org.junit.jupiter.params.provider.CsvSource;
 import static io.raceproof.controller.leader.Samples.createAnomaly;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,6 +9,10 @@ import io.raceproof.protocol.cluster.EmitterRegistration;
 import io.raceproof.protocol.cluster.FindingStore;
 import io.raceproof.protocol.cluster.ReaderRegistry;
 import io.raceproof.protocol.cluster.ReplayJob;
+import io.raceproof.protocol.config.Configuration;
+import io.raceproof.protocol.config.Declarations;
+import io.raceproof.protocol.config.Glob;
+import io.raceproof.protocol.config.ResourceDeclaration;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.finding.Finding;
@@ -32,6 +31,7 @@ import java.util.NoSuchElementException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class RetryTest {

@@ -341,7 +341,9 @@ public final class Comparison {
                     action ->
                         streamFullRuns()
                             .noneMatch(run -> run.getBehavior(actor).actions().contains(action)));
-    return answeredAsAccepted || actsOnIntermediateState || new RepeatedCompletion(this).involvesActor(actor)
+    return answeredAsAccepted
+            || actsOnIntermediateState
+            || new RepeatedCompletion(this).involvesActor(actor)
         ? Acceptance.ACCEPTED
         : Acceptance.classifyBehavior(actual, alone);
   }

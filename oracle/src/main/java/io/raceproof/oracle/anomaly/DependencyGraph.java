@@ -101,7 +101,10 @@ public final class DependencyGraph {
             .flatMap(
                 actor ->
                     streamInterruptedRereads(actor)
-                        .filter(edge -> new RepeatedCompletion(comparison).involvesActor(actor) || (edges.isEmpty() && edge.source().overlaps(edge.target())))
+                        .filter(
+                            edge ->
+                                new RepeatedCompletion(comparison).involvesActor(actor)
+                                    || (edges.isEmpty() && edge.source().overlaps(edge.target())))
                         .limit(1))
             .toList();
     return rereads.isEmpty() ? edges : rereads;
@@ -117,8 +120,18 @@ public final class DependencyGraph {
             read ->
                 suspect
                     .streamAccesses()
-                    .filter(other -> other.isWrite() && other.getActor() >= 0 && other.getActor() != actor && other.index() < read.index() && other.overlaps(read))
-                    .flatMap(other -> findEarlierWrite(actor, other).map(own -> new Edge(own, other, read.index())).stream()));
+                    .filter(
+                        other ->
+                            other.isWrite()
+                                && other.getActor() >= 0
+                                && other.getActor() != actor
+                                && other.index() < read.index()
+                                && other.overlaps(read))
+                    .flatMap(
+                        other ->
+                            findEarlierWrite(actor, other)
+                                .map(own -> new Edge(own, other, read.index()))
+                                .stream()));
   }
 
   /** Finds a write of {@code actor} before {@code other}, which the actor of that write reads. */
@@ -127,10 +140,13 @@ public final class DependencyGraph {
     return suspect
         .streamAccesses(actor)
         .filter(own -> own.isWrite() && own.index() < other.index())
-        .filter(own -> suspect.streamAccesses(other.getActor()).anyMatch(read -> read.getType() == AccessType.READ && read.overlaps(own)))
+        .filter(
+            own ->
+                suspect
+                    .streamAccesses(other.getActor())
+                    .anyMatch(read -> read.getType() == AccessType.READ && read.overlaps(own)))
         .findFirst();
   }
-
 
   /**
    * Returns, for each actor that has one, a write to the key of one of {@code cells} that another

@@ -14,7 +14,9 @@ public record Edge(StepAccess source, StepAccess target, int endIndex) {
     return source.getActor();
   }
 
-  /** Whether {@code target} changes what {@code source} read, as opposed to another part of its key. */
+  /**
+   * Whether {@code target} changes what {@code source} read, as opposed to another part of its key.
+   */
   public boolean startsWithRead() {
     return source.getType().isRead() && (!source.isWrite() || source.overlaps(target));
   }

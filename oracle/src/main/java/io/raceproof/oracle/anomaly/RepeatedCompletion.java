@@ -1,14 +1,11 @@
 package io.raceproof.oracle.anomaly;
 
-import io.raceproof.protocol.run.RunStep;
-import io.raceproof.protocol.event.AccessType;
-import io.raceproof.oracle.outcome.StepAccess;
-import io.raceproof.oracle.outcome.Observation;
-import io.raceproof.oracle.outcome.Cell;
 import io.raceproof.oracle.outcome.Behavior;
-import java.util.stream.Stream;
-import java.util.Optional;
+import io.raceproof.oracle.outcome.Cell;
+import io.raceproof.oracle.outcome.Observation;
+import io.raceproof.protocol.run.RunStep;
 import java.util.List;
+
 /**
  * Recognizes work that only the last actor of a serial order does, and that several do in the
  * suspect run: each records its part, and then each finds all parts present. No read is stale, and
@@ -30,7 +27,11 @@ public record RepeatedCompletion(Comparison comparison) {
     return comparison
         .getSuspect()
         .streamWrites(cell)
-        .anyMatch(write -> write.getActor() >= 0 && involvesActor(write.getActor()) && isRepeated(write.step()));
+        .anyMatch(
+            write ->
+                write.getActor() >= 0
+                    && involvesActor(write.getActor())
+                    && isRepeated(write.step()));
   }
 
   private boolean isRepeated(RunStep step) {
@@ -40,19 +41,29 @@ public record RepeatedCompletion(Comparison comparison) {
 
   private List<Behavior.Action> listRepeatedActions(int actor) {
     long completionCount = countCompletions(comparison.getSuspect());
-    return completionCount > 1 && comparison.streamFullRuns().allMatch(serial -> countCompletions(serial) < completionCount)
+    return completionCount > 1
+            && comparison
+                .streamFullRuns()
+                .allMatch(serial -> countCompletions(serial) < completionCount)
         ? listAddedActions(comparison.getSuspect(), actor)
         : List.of();
   }
 
   private long countCompletions(Observation run) {
-    return comparison.streamActors().filter(actor -> !listAddedActions(run, actor).isEmpty()).count();
+    return comparison
+        .streamActors()
+        .filter(actor -> !listAddedActions(run, actor).isEmpty())
+        .count();
   }
 
   /** Lists what {@code actor} does in {@code run} and in some serial order, but not alone. */
   private List<Behavior.Action> listAddedActions(Observation run, int actor) {
     return comparison.getSoloBehavior(actor).listOmittedActions(run.getBehavior(actor)).stream()
-        .filter(action -> comparison.streamFullRuns().anyMatch(serial -> serial.getBehavior(actor).actions().contains(action)))
+        .filter(
+            action ->
+                comparison
+                    .streamFullRuns()
+                    .anyMatch(serial -> serial.getBehavior(actor).actions().contains(action)))
         .toList();
   }
 
@@ -67,6 +78,8 @@ public record RepeatedCompletion(Comparison comparison) {
             part ->
                 suspect
                     .streamAccesses(actor)
-                    .anyMatch(write -> write.isWrite() && isRepeated(write.step()) && write.overlaps(part)));
+                    .anyMatch(
+                        write ->
+                            write.isWrite() && isRepeated(write.step()) && write.overlaps(part)));
   }
 }

@@ -1,6 +1,5 @@
 package io.raceproof.oracle.consequence;
 
-import java.util.Collections;
 import io.raceproof.oracle.anomaly.Comparison;
 import io.raceproof.oracle.anomaly.Phrases;
 import io.raceproof.oracle.experiment.Experiment;
@@ -21,6 +20,7 @@ import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.Site;
 import io.raceproof.protocol.run.StoreState;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -91,7 +91,8 @@ public record Healing(Comparison comparison) {
   private boolean holdsOnlyCopy(Cell cell, int actor) {
     Observation alone = comparison.getSoloRun(actor);
     return !comparison.isReadOnly(actor)
-        && !Collections.disjoint(comparison.getInputs().collectOwnWords(actor), alone.collectWords(cell))
+        && !Collections.disjoint(
+            comparison.getInputs().collectOwnWords(actor), alone.collectWords(cell))
         && alone.getCalls().isEmpty()
         && alone
             .streamAccesses()
@@ -139,7 +140,12 @@ public record Healing(Comparison comparison) {
                                 probe,
                                 getSuspectExperiment(),
                                 serial.toExperiment(),
-                                (actual, expected) -> actual.listDifferences(expected).stream().anyMatch(other -> isLastingResult(other, actual) || isLastingResult(other, expected)))));
+                                (actual, expected) ->
+                                    actual.listDifferences(expected).stream()
+                                        .anyMatch(
+                                            other ->
+                                                isLastingResult(other, actual)
+                                                    || isLastingResult(other, expected)))));
   }
 
   /** A reader's count of its own requests or cache hits is no result. */
@@ -149,14 +155,18 @@ public record Healing(Comparison comparison) {
             && !comparison.getContext().isDeclared(cell, ResourceDeclaration.Kind.BOOKKEEPING)
             && probed
                 .streamWrites(cell)
-                .anyMatch(write -> !write.access().isUnitIncrement() || comparison.getContext().isBusiness(cell))
+                .anyMatch(
+                    write ->
+                        !write.access().isUnitIncrement()
+                            || comparison.getContext().isBusiness(cell))
             && !comparison.getSuspect().isWritten(cell));
   }
 
   /** Whether a reader restarts the time to live of the key of {@code cell} without changing it. */
   public boolean isRenewedByReader(Cell cell) {
     Probes probes = new Probes(comparison);
-    Predicate<StepAccess> setsTtl = access -> access.getResource().field().equals(Resource.TTL_FIELD);
+    Predicate<StepAccess> setsTtl =
+        access -> access.getResource().field().equals(Resource.TTL_FIELD);
     return probes
         .streamProbes(cell)
         .flatMap(probe -> probes.runProbe(probe, getSuspectExperiment()).stream())
@@ -188,9 +198,7 @@ public record Healing(Comparison comparison) {
 
   public static boolean isDelivered(Event publish, Observation run) {
     Set<Long> messageIds =
-        publish.messages().stream()
-            .map(MessageLink::messageId)
-            .collect(Collectors.toSet());
+        publish.messages().stream().map(MessageLink::messageId).collect(Collectors.toSet());
     return run.streamEvents()
         .filter(event -> event.kind() == EventKind.ENTRY)
         .flatMap(event -> event.messages().stream())

@@ -175,7 +175,13 @@ public record Probes(Comparison comparison) {
                 !probe.own
                     && comparison
                         .streamFullRuns()
-                        .allMatch(serial -> haveOtherResults(probe, comparison.getSuspect().toExperiment(), serial.toExperiment(), Probes::haveOtherAnswers)))
+                        .allMatch(
+                            serial ->
+                                haveOtherResults(
+                                    probe,
+                                    comparison.getSuspect().toExperiment(),
+                                    serial.toExperiment(),
+                                    Probes::haveOtherAnswers)))
         .findFirst()
         .map(probe -> probe.root.site());
   }

@@ -1,18 +1,19 @@
 package io.raceproof.oracle.harm;
 
-import io.raceproof.oracle.outcome.Timestamps;
-import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.oracle.anomaly.Comparison;
+import io.raceproof.oracle.outcome.Observation;
+import io.raceproof.oracle.outcome.Timestamps;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.stream.Stream;
-import java.util.function.BinaryOperator;
-import java.util.Comparator;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.Map;
-import java.util.List;
+import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
+
 /**
  * Finds a stored time that the actors extend one after the other in every serial order, but not in
  * the suspect run, as the end of a subscription. Such a time follows the clock, so it is masked.
@@ -26,7 +27,8 @@ public record LostExtensions(Comparison raw) {
         Stream.concat(Stream.of(raw.getSuspect()), raw.streamActors().map(raw::getSoloRun))
             .map(this::collectLatestTimes)
             .toList();
-    List<Map<String, Instant>> extended = raw.streamFullRuns().map(this::collectLatestTimes).toList();
+    List<Map<String, Instant>> extended =
+        raw.streamFullRuns().map(this::collectLatestTimes).toList();
     return unextended.get(0).keySet().stream()
         .filter(location -> extended.stream().allMatch(times -> times.containsKey(location)))
         .flatMap(
@@ -36,7 +38,8 @@ public record LostExtensions(Comparison raw) {
               Instant end = Collections.min(ends);
               Duration gap = Duration.between(start, end);
               // Extensions commute, whereas random numbers that resemble times end far apart.
-              return gap.compareTo(raw.getMaxStaleness()) > 0 && ends.stream().noneMatch(end.plus(raw.getMaxStaleness())::isBefore)
+              return gap.compareTo(raw.getMaxStaleness()) > 0
+                      && ends.stream().noneMatch(end.plus(raw.getMaxStaleness())::isBefore)
                   ? Stream.of(start.plusSeconds(gap.toSeconds() / 2))
                   : Stream.empty();
             });
@@ -53,8 +56,15 @@ public record LostExtensions(Comparison raw) {
         .filter(cell -> cell.isState() && !run.agreesOn(cell, raw.getSeed()))
         .forEach(
             cell ->
-                Timestamps.streamInstants(Objects.toString(cell.element(), run.getValue(cell)))
-                    .forEach(time -> times.merge(raw.describeKind(cell), time, BinaryOperator.maxBy(Comparator.naturalOrder()))));
+                Timestamps.streamInstants(
+                        Objects.requireNonNullElse(
+                            cell.element(), Objects.toString(run.getValue(cell))))
+                    .forEach(
+                        time ->
+                            times.merge(
+                                raw.describeKind(cell),
+                                time,
+                                BinaryOperator.maxBy(Comparator.naturalOrder()))));
     return times;
   }
 }

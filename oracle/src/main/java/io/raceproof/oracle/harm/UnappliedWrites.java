@@ -1,6 +1,5 @@
 package io.raceproof.oracle.harm;
 
-import java.util.HashSet;
 import io.raceproof.oracle.Judgment;
 import io.raceproof.oracle.anomaly.Comparison;
 import io.raceproof.oracle.anomaly.Edge;
@@ -14,6 +13,7 @@ import io.raceproof.protocol.config.ResourceDeclaration;
 import java.math.BigDecimal;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;

@@ -1,8 +1,8 @@
 package io.raceproof.oracle.harm;
 
-import io.raceproof.oracle.anomaly.RepeatedCompletion;
 import io.raceproof.oracle.anomaly.Acceptance;
 import io.raceproof.oracle.anomaly.Comparison;
+import io.raceproof.oracle.anomaly.RepeatedCompletion;
 import io.raceproof.oracle.consequence.Decisions;
 import io.raceproof.oracle.outcome.Cell;
 import io.raceproof.oracle.outcome.StepAccess;
@@ -70,7 +70,9 @@ public record WorkCounts(Comparison comparison) {
     return (countsEvents
             || retried
             || readOnlyRequests
-            || (!undisturbedPath && (shared || allAccepted) && !new RepeatedCompletion(comparison).writesCell(cell)))
+            || (!undisturbedPath
+                && (shared || allAccepted)
+                && !new RepeatedCompletion(comparison).writesCell(cell)))
         && new Decisions(comparison).findDependentDecision(List.of(cell)).isEmpty();
   }
 }

@@ -1,6 +1,5 @@
 package io.raceproof.oracle.outcome;
 
-import java.time.Instant;
 import io.raceproof.protocol.event.Resource;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -23,8 +22,11 @@ record Item(Cell.Kind kind, Resource key, List<Leaf> leaves) {
     List<Leaf> labeled = new ArrayList<>(leaves);
     for (int index = 0; index < leaves.size(); index++) {
       Leaf leaf = leaves.get(index);
-      if (label.selector().test(original.leaves.get(index).value()) && leaf.value().contains(Tokens.NOISE)) {
-        labeled.set(index, new Leaf(leaf.field(), leaf.path(), leaf.value() + label.text(), leaf.element()));
+      if (label.selector().test(original.leaves.get(index).value())
+          && leaf.value().contains(Tokens.NOISE)) {
+        labeled.set(
+            index,
+            new Leaf(leaf.field(), leaf.path(), leaf.value() + label.text(), leaf.element()));
       }
     }
     return new Item(kind, key, labeled);

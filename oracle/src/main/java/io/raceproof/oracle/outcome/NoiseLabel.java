@@ -2,6 +2,7 @@ package io.raceproof.oracle.outcome;
 
 import java.time.Instant;
 import java.util.function.Predicate;
+
 /**
  * Tells some masked values from the others: {@code text} follows the mask of each value that {@code
  * selector} accepts.
@@ -11,7 +12,8 @@ public record NoiseLabel(String text, Predicate<String> selector) {
 
   public static NoiseLabel ofTimesAfter(Instant threshold) {
     return new NoiseLabel(
-        " (after " + threshold + ")", value -> Timestamps.streamInstants(value).anyMatch(threshold::isBefore));
+        " (after " + threshold + ")",
+        value -> Timestamps.streamInstants(value).anyMatch(threshold::isBefore));
   }
 
   public static NoiseLabel ofId(String word) {

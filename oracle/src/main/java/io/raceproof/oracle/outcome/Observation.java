@@ -1,6 +1,5 @@
 package io.raceproof.oracle.outcome;
 
-import java.time.Instant;
 import io.raceproof.oracle.experiment.Experiment;
 import io.raceproof.oracle.experiment.Laboratory;
 import io.raceproof.oracle.experiment.Subject;
@@ -70,7 +69,8 @@ public final class Observation {
           unmasked,
           comparedTtlKeys,
           indexedKeys,
-          acceptsTimeouts, noiseLabel,
+          acceptsTimeouts,
+          noiseLabel,
           seed,
           values);
     }
@@ -117,7 +117,10 @@ public final class Observation {
                         ""),
                     item.leaves()));
     for (int index = 0; index < items.size(); index++) {
-      addCells(items.get(index), masked.get(index).addLabel(items.get(index), settings.noiseLabel), settings);
+      addCells(
+          items.get(index),
+          masked.get(index).addLabel(items.get(index), settings.noiseLabel),
+          settings);
     }
     accessesByActor = accesses.stream().collect(Collectors.groupingBy(StepAccess::getActor));
     accessesByMaskedKey =

@@ -1,6 +1,5 @@
 package io.raceproof.oracle.outcome;
 
-import java.time.Instant;
 import io.raceproof.oracle.experiment.Experiment;
 import io.raceproof.oracle.experiment.Laboratory;
 import io.raceproof.oracle.experiment.StateEdit;
@@ -55,7 +54,8 @@ public final class Observer {
       Laboratory laboratory,
       Declarations declarations,
       Set<Resource> indexedKeys,
-      boolean acceptsTimeouts, NoiseLabel noiseLabel) {
+      boolean acceptsTimeouts,
+      NoiseLabel noiseLabel) {
     this.trial = trial;
     this.laboratory = laboratory;
     rawSettings =
@@ -65,7 +65,8 @@ public final class Observer {
             Set.of(),
             findComparedTtlKeys(trial, laboratory),
             indexedKeys,
-            acceptsTimeouts, noiseLabel,
+            acceptsTimeouts,
+            noiseLabel,
             trial.seed(),
             null);
   }
@@ -80,19 +81,36 @@ public final class Observer {
   /** Returns an observer for which a repeatable effect that timed out has been accepted. */
   public Observer withAcceptedTimeouts() {
     return new Observer(
-        trial, laboratory, rawSettings.declarations(), Set.of(), /* acceptsTimeouts= */ true, NoiseLabel.NONE);
+        trial,
+        laboratory,
+        rawSettings.declarations(),
+        Set.of(),
+        /* acceptsTimeouts= */ true,
+        NoiseLabel.NONE);
   }
 
   /** Returns an observer for which each index of an array in {@code key} is a cell. */
   public Observer withIndexedKey(Resource key) {
     return new Observer(
-        trial, laboratory, rawSettings.declarations(), Set.of(key), /* acceptsTimeouts= */ false, NoiseLabel.NONE);
+        trial,
+        laboratory,
+        rawSettings.declarations(),
+        Set.of(key),
+        /* acceptsTimeouts= */ false,
+        NoiseLabel.NONE);
   }
 
-  /** Returns an observer that tells the masked values that {@code label} selects from the others. */
+  /**
+   * Returns an observer that tells the masked values that {@code label} selects from the others.
+   */
   public Observer withNoiseLabel(NoiseLabel label) {
     return new Observer(
-        trial, laboratory, rawSettings.declarations(), Set.of(), /* acceptsTimeouts= */ false, label);
+        trial,
+        laboratory,
+        rawSettings.declarations(),
+        Set.of(),
+        /* acceptsTimeouts= */ false,
+        label);
   }
 
   public Observation observeSeed() {

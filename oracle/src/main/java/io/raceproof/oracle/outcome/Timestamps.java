@@ -1,14 +1,17 @@
 package io.raceproof.oracle.outcome;
 
-import java.time.format.DateTimeParseException;
 import java.time.Instant;
+import java.time.format.DateTimeParseException;
+import java.util.Objects;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import java.util.Objects;
+
 /** Finds the points in time in a text: ISO 8601 dates and times, and numbers since the epoch. */
 public final class Timestamps {
-  /** Groups: a date, its time of day, and epoch seconds, which up to nine finer digits may follow. */
+  /**
+   * Groups: a date, its time of day, and epoch seconds, which up to nine finer digits may follow.
+   */
   private static final Pattern TIME =
       Pattern.compile(
           "(?<![\\p{L}\\p{N}])(?:(\\d{4}-\\d\\d-\\d\\d)(?:[T ](\\d\\d:\\d\\d:\\d\\d))?|([1-4]\\d{9})(?:\\d{3}){0,3}(?![\\p{L}\\p{N}]))");
@@ -25,7 +28,8 @@ public final class Timestamps {
       return Stream.of(Instant.ofEpochSecond(Long.parseLong(match.group(3))));
     }
     try {
-      return Stream.of(Instant.parse(match.group(1) + "T" + Objects.toString(match.group(2), "00:00:00") + "Z"));
+      return Stream.of(
+          Instant.parse(match.group(1) + "T" + Objects.toString(match.group(2), "00:00:00") + "Z"));
     } catch (DateTimeParseException invalidDate) {
       return Stream.empty();
     }

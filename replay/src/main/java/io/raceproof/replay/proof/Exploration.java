@@ -35,6 +35,8 @@ final class Exploration {
   private final ReferenceRuns references;
   private final SuspectJudge judge;
   private final Clearance clearance;
+  private final PathCoverage coverage;
+  private final RetryExhaustion retries;
   private int operationCount;
   private @Nullable Schedule harmfulSchedule;
 
@@ -53,6 +55,8 @@ final class Exploration {
     references = new ReferenceRuns(runner);
     clearance = new Clearance(context, runner, references, options);
     judge = new SuspectJudge(context, runner, references, options, clearance);
+    coverage = new PathCoverage(plan, options.goal.rerunProof);
+    retries = new RetryExhaustion(context, runner, references, coverage);
   }
 
   /** Throws {@link StateLeakException} if warm processes turn out to remember earlier runs. */
@@ -127,14 +131,23 @@ final class Exploration {
     }
     if (!options.recordedBuild() && serialDoubt == null && clearance.findDoubt().isEmpty()) {
       runPausedSchedules();
+      runContendedSchedules();
     }
     return clearance.decideVerdict(runCount);
   }
 
+  private void runContendedSchedules() throws IOException {
+    for (Schedule schedule : retries.listSchedules()) {
+      RunResult suspect = executeSuspect(schedule);
+      if (suspect.feasible()) {
+        judge.judgeExhaustedRetries(schedule, suspect);
+      }
+    }
+  }
+
   /** The new build may be faster than the recorded one, so a harm in these runs is only a doubt. */
   private void runPausedSchedules() throws IOException {
-    CriticalSections sections =
-        new CriticalSections(new PathCoverage(plan, options.goal.rerunProof));
+    CriticalSections sections = new CriticalSections(coverage);
     for (int actor : plan.listActors()) {
       List<RunStep> operations = references.getResult(List.of(actor)).operations();
       for (Schedule schedule : sections.listPausedSchedules(actor, operations)) {
@@ -192,6 +205,9 @@ final class Exploration {
       if (suspect.feasible()) {
         // No other run is judged, so no other is evidence.
         clearance.addRun(suspect.run());
+      }
+      if (!options.recordedBuild()) {
+        retries.addRun(suspect);
       }
       if (serialDoubt != null) {
         if (!suspect.isSerialPair()) {

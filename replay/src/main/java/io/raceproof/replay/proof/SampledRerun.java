@@ -1,5 +1,6 @@
 package io.raceproof.replay.proof;
 
+import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.replay.schedule.RunContext;
@@ -7,6 +8,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
 
 /**
  * Searches a new build that may read what the recording lacks, such as a version column or a row to
@@ -20,12 +23,18 @@ final class SampledRerun {
 
   private final RunContext context;
   private final Exploration.Options options;
+  private final AssumedAbsences absences;
   private final SampledSeed seed;
 
   SampledRerun(RunContext context, Exploration.Options options) {
     this.context = context;
     this.options = options;
-    seed = new SampledSeed(context.seed(), context.stores());
+    absences =
+        new AssumedAbsences(
+            context.plan().recording().listTraces().stream()
+                .map(Trace::traceId)
+                .collect(Collectors.toSet()));
+    seed = new SampledSeed(context.seed(), context.stores(), absences);
   }
 
   Verdict explore() throws IOException {
@@ -37,7 +46,25 @@ final class SampledRerun {
         round++) {
       verdict = exploreVariants(verdict);
     }
-    return verdict;
+    return verdict.dismissesWitness() ? findDoubtOnAbsentState().orElse(verdict) : verdict;
+  }
+
+  /** A row that exists may rightly stop every request, as a claim does, so only a harm counts. */
+  private Optional<Verdict> findDoubtOnAbsentState() throws IOException {
+    Optional<Verdict> doubt = absences.findDoubt(options.readers());
+    if (doubt.isPresent() || !seed.adoptAbsentState(options.readers()) || !canLoadSeed()) {
+      return doubt;
+    }
+    return Optional.of(createExploration().explore())
+        .filter(Verdict.Confirmed.class::isInstance)
+        .map(this::describeSampledHarm);
+  }
+
+  private Verdict describeSampledHarm(Verdict harm) {
+    return new Verdict.Inconclusive(
+        "With a sample for %s, which the recording does not show: %s"
+            .formatted(seed.describeSamples(), harm.describeReason()),
+        "check the fix, or give the sandbox production's values in `services.NAME.databases`");
   }
 
   /** Returns {@code fallback} if the schema refuses every variant. */
@@ -51,10 +78,7 @@ final class SampledRerun {
       Exploration exploration = createExploration();
       Verdict verdict = exploration.explore();
       if (verdict instanceof Verdict.Confirmed) {
-        return new Verdict.Inconclusive(
-            "With a sample for %s, which the recording does not show: %s"
-                .formatted(seed.describeSamples(), verdict.describeReason()),
-            "check the fix, or give the sandbox production's values in `services.NAME.databases`");
+        return describeSampledHarm(verdict);
       }
       if (!verdict.dismissesWitness() && !exploration.lacksOnlyWork()) {
         return verdict;

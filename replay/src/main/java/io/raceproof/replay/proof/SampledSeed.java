@@ -1,5 +1,6 @@
 package io.raceproof.replay.proof;
 
+import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Resource;
@@ -13,9 +14,11 @@ import io.raceproof.stores.api.StoreDrivers;
 import io.raceproof.stores.api.StoreSet;
 import io.raceproof.stores.api.UnknownRead;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -31,9 +34,12 @@ final class SampledSeed implements Seed {
   private final Map<Resource, StoreState.Entry> rows = new LinkedHashMap<>();
   private final Map<Resource, Placeholder> cells = new LinkedHashMap<>();
   private final Map<StateSample, Event> commandsByOpenSample = new LinkedHashMap<>();
+  private final AssumedAbsences absences;
+  private final List<Event> observations = new ArrayList<>();
   private int variantIndex;
 
-  SampledSeed(Seed original, StoreSet stores) {
+  SampledSeed(Seed original, StoreSet stores, AssumedAbsences absences) {
+    this.absences = absences;
     this.original = original;
     this.stores = stores;
   }
@@ -53,7 +59,11 @@ final class SampledSeed implements Seed {
   }
 
   String describeSamples() {
-    return Stream.concat(rows.keySet().stream(), cells.keySet().stream())
+    return Stream.of(
+            rows.keySet().stream(),
+            cells.keySet().stream(),
+            observations.stream().flatMap(read -> read.accesses().stream()).map(Access::resource))
+        .flatMap(Function.identity())
         .map(cell -> (cell.key() + " " + cell.field()).strip())
         .collect(Collectors.joining(", "));
   }
@@ -74,7 +84,19 @@ final class SampledSeed implements Seed {
           }
         });
     commandsByOpenSample.clear();
-    return rows.size() + cells.size() > previousCount;
+    boolean adopted = rows.size() + cells.size() > previousCount;
+    if (adopted) {
+      absences.clearReads();
+    }
+    return adopted;
+  }
+
+  /** Adds the rows and values that the runs took as absent, and returns whether there was one. */
+  boolean adoptAbsentState(ReaderSource readers) {
+    List<StoreState.Entry> absentRows = absences.listRows();
+    absentRows.forEach(row -> rows.putIfAbsent(row.key(), row));
+    observations.addAll(absences.listObservations(readers));
+    return !absentRows.isEmpty() || !observations.isEmpty();
   }
 
   @Override
@@ -82,6 +104,9 @@ final class SampledSeed implements Seed {
     original.resetStores();
     for (StoreState.Entry row : rows.values()) {
       stores.addEntry(row);
+    }
+    for (Event observation : observations) {
+      stores.restoreObservedValues(observation);
     }
     if (variantIndex > 0) {
       for (StoreState.Entry entry :
@@ -107,6 +132,7 @@ final class SampledSeed implements Seed {
             .forEach(command -> commandsByOpenSample.putIfAbsent(read.sample(), command));
       }
     }
+    absences.addRun(open, runEvents);
     return open;
   }
 

@@ -27,6 +27,8 @@ import org.slf4j.LoggerFactory;
 /** Judges the suspect runs of one plan, and proves a harm that one shows. Not thread-safe. */
 final class SuspectJudge {
   private static final int MAX_REJECTION_COUNT = 8;
+  private static final String RETRY_REMEDY =
+      "refuse a request whose last attempt fails, and undo its other writes";
 
   private final RunContext context;
   private final ReplayPlan plan;
@@ -85,9 +87,7 @@ final class SuspectJudge {
 
   /** Judges {@code suspect}, and records a doubt if it is undecided. */
   Optional<Proof> proveHarm(Schedule schedule, RunResult suspect) throws IOException {
-    if (trial == null) {
-      trial = new TrialJudge(context, references, options);
-    }
+    TrialJudge trial = obtainTrial();
     if (hasSerialContestedState(suspect)
         && foreignHarms.stream()
             .anyMatch(
@@ -133,6 +133,28 @@ final class SuspectJudge {
       return checkProof(reproduction.reproduceHarm(trial, first, harmful.diagnosis()));
     }
     return Optional.empty();
+  }
+
+  /**
+   * The competing requests of a contended {@code schedule} are simulated, so a harm is only a
+   * doubt.
+   */
+  void judgeExhaustedRetries(Schedule schedule, RunResult suspect) throws IOException {
+    Judgment judgment = obtainTrial().judgeRun(schedule, suspect).judgment();
+    String prefix = "If further requests make a request use up its retries: ";
+    if (judgment instanceof Judgment.Harmful harmful && !belongsToAnotherSignature(harmful)) {
+      clearance.addDoubt(
+          new Verdict.Inconclusive(prefix + harmful.diagnosis().summary(), RETRY_REMEDY));
+    } else if (judgment instanceof Judgment.Undecided undecided) {
+      clearance.addDoubt(new Verdict.Inconclusive(prefix + undecided.reason(), RETRY_REMEDY));
+    }
+  }
+
+  private TrialJudge obtainTrial() throws IOException {
+    if (trial == null) {
+      trial = new TrialJudge(context, references, options);
+    }
+    return trial;
   }
 
   /**

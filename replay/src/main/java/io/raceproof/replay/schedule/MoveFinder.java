@@ -36,6 +36,7 @@ final class MoveFinder {
   private final OutsideOrderCheck order;
   private final CallMoves calls;
   private final PauseClock pause;
+  private final ConflictInjector conflicts;
 
   /** The sleeps since the latest completed event, by the next step of their task. */
   private final Map<EventId, Integer> sleepCounts = new HashMap<>();
@@ -52,6 +53,7 @@ final class MoveFinder {
     deliveries = new Deliveries(context, log, schedule.actorOrder());
     timeouts = new RecordedTimeouts(context, log);
     pause = new PauseClock(schedule, log, context.stores());
+    conflicts = new ConflictInjector(schedule, log, context.stores());
     order = new OutsideOrderCheck(context, schedule, log, deliveries, new BrokenEdges());
     entries = new EntryMoves(order);
     calls = new CallMoves(order, this::collectEvents);
@@ -133,6 +135,7 @@ final class MoveFinder {
         boolean futile =
             (log.isSpinning(event)
                     && !timeouts.isAbandonedLockAttempt(event)
+                    && !conflicts.isContended(log.findActor(event))
                     && !pause.allowsRetry(log.findActor(event)))
                 || !context.stores().canProceed(event.operation());
         moves.add(
@@ -234,9 +237,11 @@ final class MoveFinder {
         .prepareChoice(command.operation(), log.peekKey(command), recorded.orElse(null));
     timeouts.fireExpiriesBefore(command);
     pause.prepareCommand(command);
+    conflicts.prepareCommand(command);
     log.addRelease(command, RunStep.Execution.LIVE);
     lastReleasedId = command.getId();
     testbed.releaseGate(gate);
+    conflicts.restoreEntries();
   }
 
   /** Such a command goes last, so that preempting it holds back no other branch of its actor. */

@@ -5,6 +5,7 @@ import io.raceproof.replay.plan.OutsideOrder;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which actor moves next. After its segments, the actors run to their ends in {@code actorOrder}.
@@ -22,20 +23,37 @@ public record Schedule(
     List<Integer> actorOrder,
     Perturbation perturbation,
     boolean alteredInputs,
-    Duration pause) {
+    Duration pause,
+    @Nullable Contention contention) {
   public Schedule(Mode mode, List<Segment> segments, List<Integer> actorOrder) {
-    this(mode, segments, actorOrder, Perturbation.NONE, false, Duration.ZERO);
+    this(mode, segments, actorOrder, Perturbation.NONE, false, Duration.ZERO, null);
   }
 
   public Schedule withPerturbation(Perturbation replacement) {
-    return new Schedule(mode, segments, actorOrder, replacement, true, pause);
+    return new Schedule(mode, segments, actorOrder, replacement, true, pause, contention);
   }
 
   /** Returns the suspect schedule in which the other {@code actors} run after {@code segment}. */
   public static Schedule ofPause(Segment segment, Duration pause, List<Integer> actors) {
+    return createPreemption(segment, actors, pause, null);
+  }
+
+  /**
+   * Returns the suspect schedule in which the other {@code actors} run after {@code operationCount}
+   * operations of the contended actor, or after its end.
+   */
+  public static Schedule ofContention(
+      Contention contention, int operationCount, List<Integer> actors) {
+    return createPreemption(
+        new Segment(contention.actor(), operationCount), actors, Duration.ZERO, contention);
+  }
+
+  private static Schedule createPreemption(
+      Segment segment, List<Integer> actors, Duration pause, @Nullable Contention contention) {
     List<Integer> order =
         actors.stream().sorted(Comparator.comparing(actor -> actor == segment.actor())).toList();
-    return new Schedule(Mode.SUSPECT, List.of(segment), order, Perturbation.NONE, false, pause);
+    return new Schedule(
+        Mode.SUSPECT, List.of(segment), order, Perturbation.NONE, false, pause, contention);
   }
 
   public static Schedule ofReference(List<Integer> actorOrder) {

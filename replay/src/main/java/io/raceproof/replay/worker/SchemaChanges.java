@@ -37,7 +37,8 @@ record SchemaChanges(OperationSource operations, List<Trace> actors) {
   private record PendingRead(Event write, SchemaRead read) {
     boolean exceedsQuota() {
       return read.dueAt()
-          .isAfter(Instant.ofEpochMilli(write.position().endMicros() / 1000).plus(MAX_READ_INTERVAL));
+          .isAfter(
+              Instant.ofEpochMilli(write.position().endMicros() / 1000).plus(MAX_READ_INTERVAL));
     }
   }
 

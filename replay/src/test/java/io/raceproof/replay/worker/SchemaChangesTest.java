@@ -1,6 +1,5 @@
 package io.raceproof.replay.worker;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.codec.Bytes;
@@ -19,6 +18,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -55,7 +55,8 @@ class SchemaChangesTest {
   void doubtsAWriteWhoseNextReadExceedsTheQueryQuota() throws IOException {
     SchemaChanges changes =
         new SchemaChanges(
-            (query, nearMicros) -> List.of(), List.of(new Trace(1, List.of(createWrite(true, 3600)))));
+            (query, nearMicros) -> List.of(),
+            List.of(new Trace(1, List.of(createWrite(true, 3600)))));
 
     assertThat(changes.computeDelay(Instant.ofEpochSecond(10))).isZero();
     assertThat(changes.findDoubt().orElseThrow().describeReason()).contains("MAX_QUERIES_PER_HOUR");

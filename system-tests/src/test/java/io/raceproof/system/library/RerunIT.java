@@ -67,6 +67,10 @@ class RerunIT extends ScenarioContract {
             3,
             "lock-ignored",
             3,
+            "retry-then-refuse",
+            0,
+            "retry-then-overwrite",
+            3,
             "lock-released-by-loser",
             3);
     Map<String, Integer> actual = new HashMap<>();
@@ -76,6 +80,7 @@ class RerunIT extends ScenarioContract {
     // The timer may end within a step, and the harm is then proven.
     assertThat(rerunBundle(coupon, "backoff")).as("backoff, besides %s", actual).isIn(1, 3);
     assertThat(actual).isEqualTo(expected);
+    assertThat(rerunBundle(coupon, "lock-unless-exempt")).isEqualTo(3);
   }
 
   /** The configuration lacks the declaration that names the coupon's harm. */

@@ -540,6 +540,29 @@ abstract class SeedingContract extends RecordingContract {
   }
 
   @Test
+  void cellThatIsTooLargeToRecordGetsAPlaceholder() throws IOException, SQLException {
+    String schema =
+        "CREATE TABLE products (id INT PRIMARY KEY, stock INT, description %s NOT NULL)"
+            .formatted(
+                production.getMetaData().getURL().contains("postgresql") ? "TEXT" : "MEDIUMTEXT");
+    execute(production, schema, "INSERT INTO products VALUES (1, 5, repeat('d', 300000))");
+    execute(sandbox, schema);
+    try {
+      String query = "SELECT id, stock, description FROM products WHERE id = 1";
+      List<Event> recorded = recordRequest(production, query);
+      Seed seed = deriveSeed(recorded);
+      Event replayed =
+          recorded.get(0).withOperation(recordRequest(sandbox, query).get(0).operation());
+
+      assertThat(seed.findUnknownReads(List.of(replayed)))
+          .noneMatch(read -> read.placeholders().isEmpty());
+    } finally {
+      execute(production, "DROP TABLE products");
+      execute(sandbox, "DROP TABLE products");
+    }
+  }
+
+  @Test
   void deletedEntriesAreRecreated() throws IOException {
     deriveSeed(recordRequest(production, "SELECT * FROM customers", "SELECT * FROM orders"));
     recordRequest(sandbox, "INSERT INTO notes VALUES (5, 'a, b'), (5, NULL)");

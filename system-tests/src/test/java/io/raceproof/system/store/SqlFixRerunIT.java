@@ -72,6 +72,7 @@ class SqlFixRerunIT extends VerdictFixture {
     for (String table : List.of("t_version", "t_guard", "t_flag")) {
       assertThat(rerunBundles(bundlesByTable.get(table), "broken")).as(table).isEqualTo(3);
     }
+    assertThat(rerunBundles(bundlesByTable.get("t_lock"), "absent-row")).isEqualTo(3);
     checkRemedies(bundlesByTable.get("t_lock"));
   }
 

@@ -85,7 +85,8 @@ final class CatalogAccount implements CatalogConnector {
     long nowMillis = readClockMillis();
     login = serviceLogin;
     serviceLoginMillis = nowMillis;
-    if (probedServer != null && !queryBudget.tryReserveProbes(limits.hourlyQueryQuota(), nowMillis)) {
+    if (probedServer != null
+        && !queryBudget.tryReserveProbes(limits.hourlyQueryQuota(), nowMillis)) {
       return probedServer;
     }
     if (nowMillis >= nextProbeMillis) {

@@ -31,7 +31,8 @@ final class QueryBudget {
    * An {@code hourlyQuota} of 0 is unlimited. The share of any quota covers one login's probes, so
    * that a change of the quota is noticed.
    */
-  private boolean tryReserveQueries(int queryCount, int spareCount, long hourlyQuota, long nowMillis) {
+  private boolean tryReserveQueries(
+      int queryCount, int spareCount, long hourlyQuota, long nowMillis) {
     if (hourlyQuota == 0) {
       return true;
     }

@@ -1,7 +1,5 @@
 package io.raceproof.agent.hook.jdbc;
 
-import java.time.Instant;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,6 +13,8 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Instant;
+import java.util.List;
 import java.util.Properties;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -84,13 +84,15 @@ class CatalogAccountIT {
     try (StoreSet stores = SqlFixture.createStores(directory)) {
       String url = LocalServers.startDatabase(stores, "mariadb");
       administer(url, "CREATE TABLE wallets (id int PRIMARY KEY)");
-      administer(url, "GRANT ALL ON shop.* TO shop IDENTIFIED BY 'first' WITH MAX_QUERIES_PER_HOUR 5000");
+      administer(
+          url, "GRANT ALL ON shop.* TO shop IDENTIFIED BY 'first' WITH MAX_QUERIES_PER_HOUR 5000");
       try (Connection pooled = DriverManager.getConnection(url, "shop", "first")) {
         for (int index = 0; index < 9; index++) {
           noteLogin(url, pooled).setProbedServer(new SqlSession.Server("", "", "", List.of(), 0));
         }
         ConstraintMonitor monitor =
-            ConstraintMonitor.getMonitor(JdbcUrl.parseUrl(url).resolveIdentity(), "", noteLogin(url, pooled));
+            ConstraintMonitor.getMonitor(
+                JdbcUrl.parseUrl(url).resolveIdentity(), "", noteLogin(url, pooled));
         for (int index = 0; index < 2; index++) {
           monitor.scheduleRead().completion().join();
         }

@@ -43,22 +43,15 @@ record RowSamples(Database database, RowKnowledge knowledge) {
         || table.uniqueKeys().stream().noneMatch(lookup::hasValues)) {
       return StateSample.NONE;
     }
-    int serialNumber =
-        FIRST_SERIAL_NUMBER
-            + Math.floorMod(table.formatPredicateKey(lookup).hashCode(), FIRST_SERIAL_NUMBER);
     Row row =
-        Placeholders.completeRow(
-                table,
-                lookup
-                    .withDefaults(Placeholders.satisfyFilter(scan, statement))
-                    .withDefaults(Placeholders.permitIncrements(statement)),
-                serialNumber)
-            .withDefaults(table.getDefaults())
-            .withDefaults(createValues(table, serialNumber));
+        completeRow(
+            table,
+            lookup,
+            Placeholders.satisfyFilter(scan, statement)
+                .withDefaults(Placeholders.permitIncrements(statement)));
     String key = table.formatRowKey(row);
     return new StateSample(
-        new StoreState.Entry(
-            database.createResource(key, ""), database.getCodec().encodeRows(table, List.of(row))),
+        createEntry(table, row),
         table.columns().stream()
             .filter(column -> !table.isUnique(column.name()))
             .filter(
@@ -71,6 +64,32 @@ record RowSamples(Database database, RowKnowledge knowledge) {
                         database.createResource(key, column.name()),
                         Placeholders.proposeVariants(column).map(SqlValue::text).toList()))
             .toList());
+  }
+
+  /** Lists the rows of {@code insert} that have a unique key, as they would be if they existed. */
+  List<StoreState.Entry> sampleInsertedRows(BoundStatement insert) {
+    Table table = insert.getTarget().table();
+    return insert.listInsertedRows().stream()
+        .flatMap(
+            row ->
+                table.uniqueKeys().stream().filter(row::hasValues).limit(1).map(row::selectColumns))
+        .map(key -> createEntry(table, completeRow(table, key, key)))
+        .toList();
+  }
+
+  private Row completeRow(Table table, Row lookup, Row preferred) {
+    int serialNumber =
+        FIRST_SERIAL_NUMBER
+            + Math.floorMod(table.formatPredicateKey(lookup).hashCode(), FIRST_SERIAL_NUMBER);
+    return Placeholders.completeRow(table, lookup.withDefaults(preferred), serialNumber)
+        .withDefaults(table.getDefaults())
+        .withDefaults(createValues(table, serialNumber));
+  }
+
+  private StoreState.Entry createEntry(Table table, Row row) {
+    return new StoreState.Entry(
+        database.createResource(table.formatRowKey(row), ""),
+        database.getCodec().encodeRows(table, List.of(row)));
   }
 
   private static Row createValues(Table table, int serialNumber) {

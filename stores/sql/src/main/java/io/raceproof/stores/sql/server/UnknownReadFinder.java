@@ -1,6 +1,8 @@
 package io.raceproof.stores.sql.server;
 
+import io.raceproof.protocol.run.StoreState;
 import io.raceproof.stores.api.Placeholder;
+import io.raceproof.stores.api.StateSample;
 import io.raceproof.stores.api.UnknownRead;
 import io.raceproof.stores.sql.model.SqlKeys;
 import io.raceproof.stores.sql.model.SqlResult;
@@ -62,6 +64,7 @@ final class UnknownReadFinder {
           checkConstraints(statement);
           if (statement.getResult().hasAffectedRows()) {
             checkCounters(statement);
+            checkConditionalInsert(statement);
             knowledge.addWrite(statement);
           }
         } else if (mayWrite(statement)) {
@@ -182,8 +185,8 @@ final class UnknownReadFinder {
         .filter(
             first ->
                 !first.getResult().truncated()
-                    && !describeWithoutTimes(first.getResult())
-                        .equals(describeWithoutTimes(query.getResult())))
+                    && !describeRecordedCells(first.getResult(), first.getResult())
+                        .equals(describeRecordedCells(query.getResult(), first.getResult())))
         .ifPresent(
             first ->
                 addRead(
@@ -231,12 +234,25 @@ final class UnknownReadFinder {
                     "filter by the policy's columns or by a unique key"));
   }
 
-  /** A query may return the server's clock. */
-  private static String describeWithoutTimes(SqlResult result) {
+  /**
+   * Omits times, which may be the server's, and columns with a value that was too large to record.
+   */
+  private static String describeRecordedCells(SqlResult result, SqlResult recorded) {
+    List<Integer> unknownIndexes =
+        recorded.rows().stream()
+            .flatMap(
+                row ->
+                    IntStream.range(0, row.size())
+                        .filter(index -> !row.get(index).isKnown())
+                        .boxed())
+            .distinct()
+            .toList();
     return result.rows().stream()
         .map(
             row ->
-                row.stream()
+                IntStream.range(0, row.size())
+                    .filter(index -> !unknownIndexes.contains(index))
+                    .mapToObj(row::get)
                     .filter(cell -> cell.type() != SqlValue.Type.TIMESTAMP)
                     .map(SqlValue::toKeyText)
                     .toList()
@@ -268,6 +284,30 @@ final class UnknownReadFinder {
         .ifPresent(reason -> addSchemaDoubt(write, reason));
   }
 
+  /** In a table that the recording lacks, production may already hold the inserted row. */
+  private void checkConditionalInsert(BoundStatement insert) {
+    Table table = insert.getTarget().table();
+    if (insert.getModel().kind() != Kind.CONDITIONAL_INSERT
+        || recorded.stream()
+            .flatMap(other -> other.scans().stream())
+            .anyMatch(scan -> scan.table().equals(table))) {
+      return;
+    }
+    for (StoreState.Entry row : samples.sampleInsertedRows(insert)) {
+      reads.add(
+          new UnknownRead(
+              insert.event().getId(),
+              row.key(),
+              /* incidental= */ true,
+              "the recording does not show whether " + row.key().key() + " exists",
+              describeRemedy(insert, "a dump with the rows of " + table.name()),
+              List.of(),
+              "",
+              /* mayBeNew= */ true,
+              new StateSample(row, List.of())));
+    }
+  }
+
   private void checkCounters(BoundStatement write) {
     List<RowKnowledge.UnknownCell> cells = counters.listUnknownLimits(write, runTimeline);
     if (!cells.isEmpty()) {
@@ -276,7 +316,13 @@ final class UnknownReadFinder {
   }
 
   private void addSchemaDoubt(BoundStatement write, String reason) {
-    addRead(write, "", reason, describeRemedy(write, "a current dump of the schema"));
+    addRead(
+        write,
+        "",
+        reason,
+        constraints.areUnread()
+            ? "let the agent read the server's catalog, and wait for a later occurrence. It needs two free connections and a MAX_QUERIES_PER_HOUR of 0 or at least 3000; raceproof doctor names the failure"
+            : describeRemedy(write, "a current dump of the schema"));
   }
 
   private void checkScan(BoundStatement statement, BoundScan scan) {
