@@ -6,12 +6,16 @@
 
 | Cause | Fix |
 |---|---|
-| All 550 anomalous classes of 236 pairs of sites preceded the first class without an anomaly | Only the first anomaly of a pair, or a stronger one, has that priority |
+| All 550 anomalous classes of 236 pairs of sites preceded the first class without an anomaly | Only the first anomaly of a pair, a stronger one, or one after an inconclusive first replay has that priority |
+| Repeats that were queued before a low report proved it again and again | They are resamples |
 | Every second lease took the newest class, which in a burst is an arbitrary one | A class counts as a minute older for each replay of its sites or endpoints, up to four |
 | Replays were counted per key pattern, and forgotten after two minutes | They count per pair of sites, for ten minutes. A proof counts as four |
 | An `Ordered` verdict, which runs nothing, sent its signature behind all others | It is no replay |
 | While a class's only job waited, its other witnesses expired. If that job decided nothing, the race was lost | The class keeps one spare job, which a refutation removes |
 
+- **Measured** on 32 cores at load averages of 110 to 200, so only counts compare. Before, 121 bugs were reported after about 710 replays, with 12 more waiting. With a first
+  version of the new order, 124 were reported after 700 replays and 127 in the end. A third run's traffic timed out; it gave 123. No run had a false report.
+  In the second run, the other nine were misses that its overload explains in part: late batches and incomplete traces. None of these runs shows the deadline of 300 s.
 - **Rejected.** Retaining those witnesses on the collectors pins the logs, and a full log refuses batches. Sharing slot time instead of replays charges a flow for the cold processes that it happened to get.
 - **Cost.** A further anomalous class of sites that had one in the last ten minutes gets a quarter of the leases in a backlog. Spare jobs take assemblies, and queue space up to 4,096 jobs.
 - **Test.** `BurstSchedulingTest`.

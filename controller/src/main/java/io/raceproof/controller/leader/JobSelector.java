@@ -269,13 +269,15 @@ final class JobSelector {
 
   /** An anomaly is not new if only its key pattern is, or its sites have just shown another. */
   private Priority getEffectivePriority(ControllerState state, Job job) {
-    if (job.priority() == Priority.RESAMPLE
-        && state
-            .getSignatures()
-            .findHistory(job.groupId())
-            .filter(history -> history.needsAnotherWitness(job.witness()))
-            .isPresent()) {
+    SignatureHistory history = state.getSignatures().findHistory(job.groupId()).orElse(null);
+    if (history == null) {
+      return job.priority();
+    }
+    if (job.priority() == Priority.RESAMPLE && history.needsAnotherWitness(job.witness())) {
       return Priority.NEW_CLASS;
+    }
+    if (job.priority() == Priority.REPEATED_ANOMALY && history.isReported(state.getReports())) {
+      return Priority.RESAMPLE;
     }
     return job.priority() == Priority.NEW_ANOMALY
             && (recent.hasEquivalentReplay(job) || recent.hasAnomalyReplay(job))

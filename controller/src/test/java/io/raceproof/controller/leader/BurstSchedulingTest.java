@@ -1,5 +1,6 @@
 package io.raceproof.controller.leader;
 
+import io.raceproof.protocol.finding.Severity;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.cluster.ReplayJob;
@@ -124,6 +125,31 @@ class BurstSchedulingTest {
     Witness unproven = submitClass(2, 4, 1, Anomaly.NONE);
 
     assertThat(refuteJobs(1)).containsExactly(unproven);
+  }
+
+  @Test
+  void repeatThatWasQueuedBeforeItsReportRunsLast() throws IOException {
+    submitClass(1, 1, 1, Anomaly.REVERSED_WRITES);
+    Witness repeat = submitClass(1, 1, 1, Anomaly.REVERSED_WRITES);
+    leader.completeJob(leader.leaseJob(), Samples.createVariant(Severity.LOW, Samples.SERVICE));
+    for (int flow = 2; flow < 10; flow++) {
+      submitClass(flow, flow, 1, Anomaly.NONE);
+    }
+
+    assertThat(refuteJobs(9)).endsWith(repeat);
+  }
+
+  @Test
+  void inconclusiveFirstAnomalyGivesItsPriorityToOneMore() throws IOException {
+    Witness untested = submitClass(2, 2, 1, Anomaly.NONE);
+    for (int classId = 1; classId <= 3; classId++) {
+      submitClass(1, 1, classId, Anomaly.SHARED_CHECK);
+    }
+    for (int jobCount = 0; jobCount < 2; jobCount++) {
+      leader.completeJob(leader.leaseJob(), new Verdict.Inconclusive("a value is unknown", ""));
+    }
+
+    assertThat(refuteJobs(1)).containsExactly(untested);
   }
 
   private Witness submitClassWithSpare() throws IOException {
