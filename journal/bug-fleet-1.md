@@ -15,7 +15,7 @@
 
 - **Measured** on 32 cores at load averages of 110 to 200, so only counts compare. Before, 121 bugs were reported after about 710 replays, with 12 more waiting. With a first
   version of the new order, 124 were reported after 700 replays and 127 in the end. A third run's traffic timed out; it gave 123. No run had a false report.
-  In the second run, the other nine were misses that its overload explains in part: late batches and incomplete traces. None of these runs shows the deadline of 300 s.
+  In the second run, five of the other nine lacked batches or traces, three did no harm in production, and one still waited. None of these runs shows the deadline of 300 s.
 - **Rejected.** Retaining those witnesses on the collectors pins the logs, and a full log refuses batches. Sharing slot time instead of replays charges a flow for the cold processes that it happened to get.
 - **Cost.** A further anomalous class of sites that had one in the last ten minutes gets a quarter of the leases in a backlog. Spare jobs take assemblies, and queue space up to 4,096 jobs.
 - **Test.** `BurstSchedulingTest`.

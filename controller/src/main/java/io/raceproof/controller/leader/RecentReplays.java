@@ -72,7 +72,8 @@ final class RecentReplays {
     countsByEndpointPair.merge(replay.endpointPairId, replay.weight, Integer::sum);
     countsBySitePair.merge(SitePair.of(job), replay.weight, Integer::sum);
     lastJobs.put(SiteClass.of(job), job);
-    boolean inconclusiveFirstReplay = verdict instanceof Verdict.Inconclusive && countReplays(SitePair.of(job)) == 1;
+    boolean inconclusiveFirstReplay =
+        verdict instanceof Verdict.Inconclusive && countReplays(SitePair.of(job)) == 1;
     if (job.priority() == Priority.NEW_ANOMALY && !inconclusiveFirstReplay) {
       lastNewAnomalies.put(SiteAnomaly.of(job), job);
     }

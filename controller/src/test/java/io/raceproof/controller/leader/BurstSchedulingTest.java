@@ -1,9 +1,9 @@
 package io.raceproof.controller.leader;
 
-import io.raceproof.protocol.finding.Severity;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.cluster.ReplayJob;
+import io.raceproof.protocol.finding.Severity;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.Witness;
