@@ -81,7 +81,7 @@ final class TextPermutation {
   }
 
   /** Returns the first character of the class of {@code character}, or -1 for punctuation. */
-  private static int getClassBase(byte character, boolean leading) {
+  static int getClassBase(byte character, boolean leading) {
     if (Ascii.isDigit(character)) {
       return leading && character != '0' ? '1' : '0';
     } else if (Ascii.isLetter(character)) {

@@ -88,6 +88,34 @@ public final class Tokenizer {
     return token;
   }
 
+  /**
+   * Whether the ASCII {@code text} has at {@code start} the character classes that {@code token}
+   * kept.
+   */
+  public static boolean matchesFormat(String token, String text, int start) {
+    for (int index = 0; index < token.length(); index++) {
+      char expected = token.charAt(index);
+      char actual = text.charAt(start + index);
+      int base = TextPermutation.getClassBase((byte) expected, index == 0);
+      if (actual != expected
+          && (base < 0
+              || actual > Byte.MAX_VALUE
+              || base != TextPermutation.getClassBase((byte) actual, index == 0))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Whether {@code original}, which has the format of {@code token}, has the digits that it kept.
+   */
+  public static boolean matchesKeptDigits(String token, String original) {
+    return token.length() > Shapes.MAX_PHONE_DIGIT_COUNT
+        || !token.chars().allMatch(Ascii::isDigit)
+        || token.regionMatches(0, original, 0, token.length() - SUBSCRIBER_DIGIT_COUNT);
+  }
+
   private void permuteSymbols(byte[] symbols) {
     int count = symbols.length;
     if (CardNumbers.isCardNumber(symbols)) {

@@ -13,6 +13,7 @@ import io.raceproof.replay.minimize.MinimizingProver;
 import io.raceproof.replay.proof.ProvenCauses;
 import io.raceproof.replay.proof.Prover;
 import io.raceproof.replay.redact.OutputRedactor;
+import io.raceproof.replay.redact.TokenAliases;
 import io.raceproof.sandbox.testbed.ClassSharing;
 import io.raceproof.sandbox.testbed.LocalTestbed;
 import io.raceproof.sandbox.testbed.ProcessPool;
@@ -129,6 +130,7 @@ public final class SandboxHost {
                       candidate,
                       readers,
                       prove.provenCauses(),
+                      new TokenAliases(catalog.values()),
                       source ->
                           new Prover(
                               testbed,

@@ -1,15 +1,18 @@
 package io.raceproof.replay.minimize;
 
 import io.raceproof.protocol.event.Trace;
+import io.raceproof.protocol.finding.Evidence;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.ReaderExamples;
 import io.raceproof.protocol.witness.ReaderSource;
 import io.raceproof.replay.proof.ProvenCauses;
 import io.raceproof.replay.proof.Prover;
+import io.raceproof.replay.redact.TokenAliases;
 import java.time.InstantSource;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 
@@ -21,6 +24,7 @@ public final class MinimizingProver {
       Candidate candidate,
       ReaderSource readers,
       ProvenCauses provenCauses,
+      TokenAliases aliases,
       Function<ReaderSource, Prover> proverFactory) {
     Set<ReaderExamples> answers = new LinkedHashSet<>();
     Prover prover =
@@ -31,6 +35,15 @@ public final class MinimizingProver {
               return traces;
             });
     Verdict verdict = prover.proveCandidate(candidate);
+    if (verdict instanceof Verdict.Confirmed confirmed
+        && confirmed.proof().evidence() == Evidence.PREDICTED) {
+      Optional<Verdict> doubt =
+          aliases.findDoubt(
+              candidate, variant -> proverFactory.apply(readers).proveCandidate(variant));
+      if (doubt.isPresent()) {
+        return doubt.get();
+      }
+    }
     return (verdict instanceof Verdict.Confirmed confirmed
             && !provenCauses.isReported(confirmed.proof()))
         ? new Minimizer(

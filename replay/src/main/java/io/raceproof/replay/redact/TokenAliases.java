@@ -1,0 +1,136 @@
+package io.raceproof.replay.redact;
+
+import io.raceproof.payload.format.Ascii;
+import io.raceproof.payload.token.Tokenizer;
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.config.ServiceEntry;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.Trace;
+import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.witness.Candidate;
+import io.raceproof.replay.plan.Recording;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/**
+ * Each entry redacts by the names that it sees, so one may record a value as a token and another in
+ * clear. A replay then takes two locks where production took one. The sandbox has no key to tell
+ * which texts are one value, so a harm must also occur with each pair that could be.
+ */
+public record TokenAliases(Collection<ServiceEntry> catalog) {
+  private static final int MAX_REPLAY_COUNT = 4;
+  private static final int MAX_ALIAS_COUNT = 256;
+
+  /** Outside a key, a shorter number is more likely an amount than a token's original. */
+  private static final int MIN_UNIQUE_LENGTH = 6;
+
+  /** {@code sharesKey}: the two values are all that tells two accessed resources apart. */
+  private record Alias(String token, String original, boolean sharesKey) {}
+
+  /**
+   * Returns a doubt if the harm of {@code candidate} needs a token to differ from a clear value.
+   */
+  public Optional<Verdict> findDoubt(Candidate candidate, Function<Candidate, Verdict> replay) {
+    List<Alias> aliases = listAliases(candidate);
+    for (int index = 0; index < aliases.size(); index++) {
+      Alias alias = aliases.get(index);
+      if (index < MAX_REPLAY_COUNT ? removesHarm(alias, candidate, replay) : alias.sharesKey) {
+        return Optional.of(
+            new Verdict.Inconclusive(
+                "The harm needs a value that one request redacted to differ from one that another recorded in clear, but they may be equal, as in the name of a lock",
+                "list each name under which services receive that value in `raceproof.redact.fields`"));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Equating unrelated values can make a replay diverge, which says nothing about the harm. */
+  private static boolean removesHarm(
+      Alias alias, Candidate candidate, Function<Candidate, Verdict> replay) {
+    RecordRewriter rewriter =
+        new RecordRewriter(
+            new SecretRewriter(
+                new SecretIndex(List.of(alias.original)),
+                (secrets, occurrence) -> copyLetterCase(alias.token, occurrence)));
+    List<Trace> traces =
+        candidate.traces().stream()
+            .map(trace -> rewriter.rewriteRecord(trace, Trace.class))
+            .toList();
+    Verdict verdict = replay.apply(candidate.withTraces(traces));
+    return alias.sharesKey ? !(verdict instanceof Verdict.Confirmed) : verdict.dismissesWitness();
+  }
+
+  private static byte[] copyLetterCase(String token, byte[] occurrence) {
+    byte[] text = Bytes.ofUtf8(Ascii.foldCase(token)).unwrap();
+    for (int index = 0; index < Math.min(text.length, occurrence.length); index++) {
+      if (Ascii.isUpperCase(occurrence[index])) {
+        text[index] = (byte) Character.toUpperCase(text[index]);
+      }
+    }
+    return text;
+  }
+
+  private List<Alias> listAliases(Candidate candidate) {
+    Recording recording = new Recording(candidate.traces());
+    List<EntryValues> entries =
+        recording
+            .streamEvents()
+            .collect(
+                Collectors.groupingBy(
+                    event -> recording.streamEnclosingEntries(event).map(Event::getId).toList(),
+                    LinkedHashMap::new,
+                    Collectors.toList()))
+            .values()
+            .stream()
+            .map(events -> new EntryValues(catalog, events))
+            .toList();
+    List<Alias> aliases = new ArrayList<>();
+    for (EntryValues redacted : entries) {
+      for (EntryValues clear : entries) {
+        if (!clear.equals(redacted)) {
+          addAliases(redacted, clear, aliases);
+        }
+      }
+    }
+    return aliases.stream()
+        .distinct()
+        .sorted(
+            Comparator.comparing(Alias::sharesKey)
+                .thenComparingInt(alias -> alias.token.length())
+                .reversed())
+        .toList();
+  }
+
+  /** An entry replaces all copies of a value that it redacts, so it never has both spellings. */
+  private static void addAliases(EntryValues redacted, EntryValues clear, List<Alias> aliases) {
+    for (String token : redacted.getTokens()) {
+      if (token.length() < SecretIndex.MIN_LENGTH || clear.getTokens().contains(token)) {
+        continue;
+      }
+      Set<String> ownValues = redacted.findSimilarValues(token);
+      List<String> resources =
+          redacted.getResources().stream().filter(name -> name.contains(token)).toList();
+      for (String original : clear.findSimilarValues(token)) {
+        if (!original.equals(token)
+            && Tokenizer.matchesKeptDigits(token, original)
+            && !clear.getTokens().contains(original)
+            && !ownValues.contains(original)) {
+          boolean sharesKey =
+              resources.stream()
+                  .anyMatch(name -> clear.getResources().contains(name.replace(token, original)));
+          if (sharesKey
+              || (token.length() >= MIN_UNIQUE_LENGTH && aliases.size() < MAX_ALIAS_COUNT)) {
+            aliases.add(new Alias(token, original, sharesKey));
+          }
+        }
+      }
+    }
+  }
+}
