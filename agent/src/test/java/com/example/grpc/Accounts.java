@@ -6,6 +6,7 @@ import com.google.protobuf.Descriptors.DescriptorValidationException;
 import com.google.protobuf.Descriptors.FileDescriptor;
 import com.google.protobuf.DynamicMessage;
 import com.google.protobuf.Message;
+import com.google.protobuf.Struct;
 import com.google.protobuf.TextFormat;
 import com.google.protobuf.Timestamp;
 import java.io.IOException;
@@ -15,7 +16,20 @@ public final class Accounts {
   private static final String FILE =
       """
       name: 'accounts.proto' syntax: 'proto3' dependency: 'google/protobuf/timestamp.proto'
-      dependency: 'google/protobuf/any.proto'
+      dependency: 'google/protobuf/any.proto' dependency: 'google/protobuf/struct.proto'
+      message_type {
+        name: 'Profile'
+        field { name: 'attributes' number: 1 type_name: 'google.protobuf.Struct' }
+        field { name: 'card_numbers' number: 2 type: TYPE_INT64 label: LABEL_REPEATED }
+        field { name: 'phones' number: 3 type: TYPE_FIXED64 label: LABEL_REPEATED }
+        field { name: 'pin' number: 4 type: TYPE_FLOAT }
+        field { name: 'recovery_codes' number: 5 type: TYPE_SINT32 label: LABEL_REPEATED }
+        field { name: 'date_of_birth' number: 6 type_name: 'Profile' }
+        field { name: 'birthday' number: 7 type_name: 'google.protobuf.Timestamp' }
+        field { name: 'year' number: 8 type: TYPE_INT32 }
+        field { name: 'month' number: 9 type: TYPE_INT32 }
+        field { name: 'day' number: 10 type: TYPE_INT32 }
+      }
       enum_type { name: 'State' value { name: 'OPEN' number: 0 } value { name: 'CLOSED' number: 1 } }
       message_type {
         name: 'Account'
@@ -55,7 +69,9 @@ public final class Accounts {
           FileDescriptor.buildFrom(
               TextFormat.parse(FILE, FileDescriptorProto.class),
               new FileDescriptor[] {
-                Timestamp.getDescriptor().getFile(), Any.getDescriptor().getFile()
+                Timestamp.getDescriptor().getFile(),
+                Any.getDescriptor().getFile(),
+                Struct.getDescriptor().getFile()
               });
       return DynamicMessage.getDefaultInstance(file.findMessageTypeByName("Account"));
     } catch (IOException | DescriptorValidationException e) {

@@ -82,6 +82,8 @@ public final class Hooks {
               ROOT + "apachehttp5",
               "org.apache.hc.client5.",
               "org.apache.hc.core5.http.impl.io.HttpRequestExecutor"),
+          Hook.forBootstrap(
+              "protobuf", ROOT + "protobuf", "com.google.protobuf.Descriptors$FileDescriptor"),
           Hook.forLibrary("grpc", ROOT + "grpc", "io.grpc.internal.", "io.grpc.Deadline"),
           Hook.forBootstrap(
               "guava", ROOT + "guava", "com.google.common.util.concurrent.AbstractFuture"),

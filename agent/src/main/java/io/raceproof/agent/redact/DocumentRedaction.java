@@ -15,10 +15,7 @@ import io.raceproof.payload.format.NestingBudget;
 import io.raceproof.payload.token.Tokenizer;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Locale;
 import java.util.Queue;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,10 +23,6 @@ import org.jspecify.annotations.Nullable;
  * of a range, or null if nothing in it is replaced. Not thread-safe.
  */
 final class DocumentRedaction implements DocumentVisitor {
-  private static final Pattern DATE_ARRAY =
-      Pattern.compile("([12]\\d{3})\\s*,\\s*([1-9]\\d?)\\s*,\\s*([1-9]\\d?)\\s*[],]");
-  private static final int MAX_DATE_ARRAY_LENGTH = 96;
-
   final Tokenizer tokenizer;
   final NameClassifier names;
   final EntryCredentials credentials;
@@ -292,8 +285,16 @@ final class DocumentRedaction implements DocumentVisitor {
       return redactRange(sensitivity, text, start, end);
     } else if (type == ValueType.NUMBER) {
       if (sensitivity == Sensitivity.PERSONAL
-          && (!dateParts.isEmpty() || startDateArray(text, start))) {
+          && (!dateParts.isEmpty()
+              || dateParts.addAll(JsonDates.redactArray(tokenizer, text, start)))) {
         return dateParts.remove().getBytes(ISO_8859_1);
+      }
+      byte[] datePart =
+          container.own == Sensitivity.PERSONAL
+              ? JsonDates.redactObjectPart(tokenizer, text, start)
+              : null;
+      if (datePart != null) {
+        return datePart;
       }
       return sensitivity.isSensitive() || end - start >= EntryCredentials.MIN_UNIQUE_LENGTH
           ? redactNumber(sensitivity, text, start, end)
@@ -315,30 +316,6 @@ final class DocumentRedaction implements DocumentVisitor {
         || (labeled.isSensitiveUnder(label) && !container.own.isSensitive())) {
       container.own = labeled;
     }
-  }
-
-  /** Queues the token of {@code [1983,11,27]}, Jackson's form of a date, if it starts here. */
-  private boolean startDateArray(byte[] text, int start) {
-    Matcher array =
-        DATE_ARRAY.matcher(
-            new String(
-                text, start, Math.min(text.length - start, MAX_DATE_ARRAY_LENGTH), ISO_8859_1));
-    if (!array.lookingAt()) {
-      return false;
-    }
-    byte[] date =
-        String.format(
-                Locale.ROOT,
-                "%s-%02d-%02d",
-                array.group(1),
-                Integer.parseInt(array.group(2)),
-                Integer.parseInt(array.group(3)))
-            .getBytes(ISO_8859_1);
-    for (String part :
-        new String(tokenizer.createToken(date, 0, date.length), ISO_8859_1).split("-", -1)) {
-      dateParts.add(Integer.valueOf(part).toString());
-    }
-    return true;
   }
 
   /** An exponent stays, so that the token is a number too. */

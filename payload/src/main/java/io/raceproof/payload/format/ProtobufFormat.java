@@ -10,9 +10,11 @@ import io.raceproof.payload.protobuf.SchemaResolver;
 import io.raceproof.payload.protobuf.WireField;
 import io.raceproof.payload.protobuf.WireField.WireType;
 import io.raceproof.protocol.codec.Bytes;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Visits a Protocol Buffers message. A field that the schema lacks is named by its number. */
@@ -22,6 +24,8 @@ public final class ProtobufFormat {
 
   private static final Member ROOT = new Member("", Kind.MESSAGE, 0, false);
   private static final int PACKED_FIELD_NUMBER = 2;
+  private static final List<String> ANY_MEMBERS = List.of("type_url", "value");
+  private static final List<String> STRUCT_MEMBERS = List.of("fields");
 
   /** Stands for each field of a packed message without a schema, since any may be a secret. */
   private static final Member UNRESOLVED =
@@ -60,26 +64,30 @@ public final class ProtobufFormat {
 
   private byte @Nullable [] visitMessage(List<WireField> fields, Member owner, int depth) {
     Map<Integer, Member> members = schema.getMembers(owner.typeIndex());
-    boolean changed = false;
+    List<String> memberNames = schema.listMemberNames(owner.typeIndex());
     visitor.beginFields();
+    Map<Integer, WireField> dateFields = new ProtobufDates(members, fields).visitDate(visitor);
+    boolean changed = false;
     for (int index = 0; index < fields.size(); index++) {
       WireField field = fields.get(index);
       Member member = owner.equals(UNRESOLVED) ? UNRESOLVED : members.get(field.number());
-      // A map entry's key names its value.
-      byte[] name =
-          owner.kind() == Kind.MAP && index == 1
-              ? fields.get(0).content().unwrap()
-              : (member == null ? Integer.toString(field.number()) : member.name()).getBytes(UTF_8);
-      visitor.visitName(name, 0, name.length);
-      WireField replacement;
-      if (field.type() != WireType.DELIMITED) {
-        replacement =
-            visitNumber(
-                field, member == null || member.equals(UNRESOLVED) ? Kind.INTEGER : member.kind());
-      } else if (field.number() == PACKED_FIELD_NUMBER && isAny(members)) {
-        replacement = visitPackedMessage(field, fields.get(0).content().toUtf8(), depth);
-      } else {
-        replacement = visitContent(field, member, depth);
+      WireField replacement = dateFields.get(index);
+      if (replacement == null) {
+        // A map entry's key names its value.
+        byte[] name =
+            owner.kind() == Kind.MAP && index == 1
+                ? fields.get(0).content().unwrap()
+                : getFieldName(field, member, memberNames).getBytes(UTF_8);
+        visitor.visitName(name, 0, name.length);
+        if (field.type() != WireType.DELIMITED) {
+          replacement =
+              visitNumber(
+                  field, member == null || member.equals(UNRESOLVED) ? null : member.kind());
+        } else if (field.number() == PACKED_FIELD_NUMBER && memberNames.equals(ANY_MEMBERS)) {
+          replacement = visitPackedMessage(field, fields.get(0).content().toUtf8(), depth);
+        } else {
+          replacement = visitContent(field, member, depth);
+        }
       }
       changed |= replacement != null;
       fields.set(index, replacement == null ? field : replacement);
@@ -88,11 +96,15 @@ public final class ProtobufFormat {
     return changed ? WireField.encodeMessage(fields).unwrap() : null;
   }
 
-  private static boolean isAny(Map<Integer, Member> members) {
-    return members.values().stream()
-        .map(Member::name)
-        .toList()
-        .equals(List.of("type_url", "value"));
+  /** The wrappers of a {@code google.protobuf.Struct} must not hide the enclosing name. */
+  private static String getFieldName(
+      WireField field, @Nullable Member member, List<String> memberNames) {
+    if (member == null) {
+      return Integer.toString(field.number());
+    }
+    return member.name().equals("struct_value") || memberNames.equals(STRUCT_MEMBERS)
+        ? "value"
+        : member.name();
   }
 
   private @Nullable WireField visitPackedMessage(WireField field, String typeUrl, int depth) {
@@ -104,6 +116,12 @@ public final class ProtobufFormat {
   }
 
   private @Nullable WireField visitContent(WireField field, @Nullable Member member, int depth) {
+    if (member != null && member.repeated()) {
+      List<WireField> elements = field.unpackValues(member.kind());
+      if (!elements.contains(field)) {
+        return visitPackedNumbers(field, elements, member.kind());
+      }
+    }
     boolean message =
         member != null
             && (member.kind() == Kind.MESSAGE || member.kind() == Kind.MAP)
@@ -122,24 +140,35 @@ public final class ProtobufFormat {
         member != null && fields != null
             ? visitMessage(fields, member, depth + 1)
             : visitor.visitValue(ValueType.STRING, content, 0, content.length);
-    return replacement == null
-        ? null
-        : new WireField(field.number(), field.type(), 0, Bytes.wrap(replacement));
+    return replacement == null ? null : field.withContent(Bytes.wrap(replacement));
   }
 
-  private @Nullable WireField visitNumber(WireField field, Kind kind) {
-    int shift = kind == Kind.ZIGZAG && (field.bits() & 1) == 0 ? 1 : 0;
-    boolean replaceable =
-        field.bits() >= 0
-            && (shift == 1 || kind == Kind.INTEGER || kind == Kind.FIXED32 || kind == Kind.FIXED64);
-    byte[] digits = Long.toString(field.bits() >> shift).getBytes(UTF_8);
+  private @Nullable WireField visitPackedNumbers(
+      WireField field, List<WireField> elements, Kind kind) {
+    List<WireField> replacements = new ArrayList<>();
+    visitor.beginElements();
+    for (WireField element : elements) {
+      replacements.add(Objects.requireNonNullElse(visitNumber(element, kind), element));
+    }
+    visitor.endContainer();
+    return replacements.equals(elements)
+        ? null
+        : field.withContent(WireField.packValues(replacements));
+  }
+
+  /** Without {@code declaredKind}, only bits that are not negative count as an integer. */
+  private @Nullable WireField visitNumber(WireField field, @Nullable Kind declaredKind) {
+    Kind kind = Objects.requireNonNullElse(declaredKind, Kind.INTEGER);
+    String number =
+        declaredKind == null && field.bits() < 0
+            ? null
+            : ProtobufNumbers.formatNumber(field.bits(), kind);
+    byte[] text = (number == null ? Long.toString(field.bits()) : number).getBytes(UTF_8);
     byte[] replacement =
         visitor.visitValue(
-            replaceable ? ValueType.NUMBER : ValueType.CONSTANT, digits, 0, digits.length);
-    if (replacement == null) {
-      return null;
-    }
-    long bits = Long.parseUnsignedLong(new String(replacement, UTF_8)) << shift;
-    return new WireField(field.number(), field.type(), bits, Bytes.EMPTY);
+            number == null ? ValueType.CONSTANT : ValueType.NUMBER, text, 0, text.length);
+    return replacement == null
+        ? null
+        : field.withBits(ProtobufNumbers.parseNumber(new String(replacement, UTF_8), kind));
   }
 }

@@ -102,6 +102,10 @@ public record MessageSchema(List<Map<Integer, Member>> types) {
     return text.toString();
   }
 
+  public List<String> listMemberNames(int typeIndex) {
+    return getMembers(typeIndex).values().stream().map(Member::name).toList();
+  }
+
   public Map<Integer, Member> getMembers(int typeIndex) {
     return typeIndex >= 0 && typeIndex < types.size() ? types.get(typeIndex) : Map.of();
   }

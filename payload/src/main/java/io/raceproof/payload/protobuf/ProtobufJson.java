@@ -64,7 +64,7 @@ public final class ProtobufJson {
   }
 
   private void addField(ObjectNode object, WireField field, Member member, int depth) {
-    for (WireField element : field.unpackValues(member.kind().wireType)) {
+    for (WireField element : field.unpackValues(member.kind())) {
       JsonNode value = renderValue(element, member, depth);
       if (member.kind() == Kind.MAP) {
         boolean named = value.has("key");

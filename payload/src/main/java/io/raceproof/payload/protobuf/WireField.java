@@ -61,14 +61,33 @@ public record WireField(int number, WireType type, long bits, Bytes content) {
     ByteWriter writer = new ByteWriter(64);
     for (WireField field : fields) {
       writer.writeVarLong((long) field.number << 3 | field.type.code);
-      switch (field.type) {
-        case VARINT -> writer.writeVarLong(field.bits);
-        case FIXED64 -> writer.writeLong(Long.reverseBytes(field.bits));
-        case DELIMITED -> writer.writeBytes(field.content);
-        case FIXED32 -> writer.writeInt(Integer.reverseBytes((int) field.bits));
-      }
+      field.writeValue(writer);
     }
     return writer.toBytes();
+  }
+
+  /** Returns the content of a packed repeated field. */
+  public static Bytes packValues(List<WireField> elements) {
+    ByteWriter writer = new ByteWriter(64);
+    elements.forEach(element -> element.writeValue(writer));
+    return writer.toBytes();
+  }
+
+  public WireField withBits(long replacement) {
+    return new WireField(number, type, replacement, content);
+  }
+
+  public WireField withContent(Bytes replacement) {
+    return new WireField(number, type, bits, replacement);
+  }
+
+  private void writeValue(ByteWriter writer) {
+    switch (type) {
+      case VARINT -> writer.writeVarLong(bits);
+      case FIXED64 -> writer.writeLong(Long.reverseBytes(bits));
+      case DELIMITED -> writer.writeBytes(content);
+      case FIXED32 -> writer.writeInt(Integer.reverseBytes((int) bits));
+    }
   }
 
   /** Whether {@code content} is printable UTF-8, which a message almost never is. */
@@ -77,7 +96,8 @@ public record WireField(int number, WireType type, long bits, Bytes content) {
   }
 
   /** Splits a packed repeated field. A field that is not packed, or malformed, stays whole. */
-  List<WireField> unpackValues(WireType elementType) {
+  public List<WireField> unpackValues(MessageSchema.Kind kind) {
+    WireType elementType = kind.wireType;
     if (type != WireType.DELIMITED || elementType == WireType.DELIMITED) {
       return List.of(this);
     }

@@ -13,7 +13,10 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** The message types that a message's file declares or imports, at any depth. Thread-safe. */
+/**
+ * The message types that a message's file declares or imports, at any depth, and then those that
+ * the process has loaded. Thread-safe.
+ */
 final class ImportedTypes implements SchemaResolver {
   private final Map<String, Descriptor> descriptors = new HashMap<>();
   private final Map<String, MessageSchema> schemas = new ConcurrentHashMap<>();
@@ -32,7 +35,7 @@ final class ImportedTypes implements SchemaResolver {
   public @Nullable MessageSchema findSchema(String typeName) {
     Descriptor descriptor = descriptors.get(typeName);
     return descriptor == null
-        ? null
+        ? LoadedTypes.findSchema(typeName)
         : schemas.computeIfAbsent(typeName, name -> DescriptorReader.readType(descriptor));
   }
 

@@ -10,6 +10,7 @@ import io.raceproof.payload.protobuf.SchemaResolver;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
 
 /** Captures the messages of one marshaller. Immutable. */
 final class MessageType {
@@ -46,7 +47,8 @@ final class MessageType {
     }
     MessageType type = TYPES.computeIfAbsent(marshaller, MessageType::new);
     body.setRedaction(
-        (content, redactor) -> redactor.redactMessage(type.schema, type.resolver, content));
+        (content, redactor) ->
+            redactor.redactMessage(type.schema, type::findPackedSchema, content));
     if (message instanceof String text && text.length() > BodyCapture.MAX_BYTES) {
       discardMessage(body);
       return;
@@ -63,6 +65,16 @@ final class MessageType {
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
+  }
+
+  private @Nullable MessageSchema findPackedSchema(String typeName) {
+    MessageSchema packed = resolver.findSchema(typeName);
+    if (packed == null) {
+      // The type's name is a client's input, so the description omits it.
+      AgentRuntime.getBackend()
+          .countUnwatched(GrpcAdvice.LIBRARY, "ids in a google.protobuf.Any of an unknown type");
+    }
+    return packed;
   }
 
   private static void discardMessage(BodyCapture body) {

@@ -4,7 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.example.grpc.Accounts;
 import com.google.protobuf.Any;
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.FileDescriptor;
+import com.google.protobuf.DynamicMessage;
 import com.google.protobuf.Message;
+import com.google.protobuf.TextFormat;
+import io.raceproof.agent.hook.protobuf.LoadedFiles;
 import io.raceproof.agent.redact.Redactor;
 import io.raceproof.payload.protobuf.GrpcMapping;
 import io.raceproof.payload.protobuf.MessageSchema;
@@ -15,12 +20,15 @@ import io.raceproof.protocol.http.HttpHeader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Checks rendering and redaction against messages that protobuf-java encodes and decodes. */
 class ProtobufMessagesTest {
@@ -102,6 +110,59 @@ class ProtobufMessagesTest {
                     createToken("opensesame"), createToken("7371"), createToken("hunter"))));
   }
 
+  @Test
+  void redactsAPackedMessageByTheNamesOfALoadedType() throws Exception {
+    FileDescriptor original = Accounts.PROTOTYPE.getDescriptorForType().getFile();
+    FileDescriptor file =
+        FileDescriptor.buildFrom(
+            original.toProto().toBuilder().setPackage("ledger").build(),
+            original.getDependencies().toArray(FileDescriptor[]::new));
+    LoadedFiles.addFile(file);
+    String template = "name: 'acct1001' password: '%s'";
+
+    assertThat(
+            redactor.redactMessage(
+                SCHEMA, RESOLVER, packAccount("ledger.Account", template.formatted("opensesame"))))
+        .isEqualTo(packAccount("ledger.Account", template.formatted(createToken("opensesame"))));
+    assertThat(LoadedFiles.listFiles(FileDescriptor.class)).contains(file);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          attributes { fields { key: 'otp' value { number_value: %s } } } | 73920572
+          attributes { fields { key: 'card' value { number_value: %s } } } | 4539148803436467
+          attributes { fields { key: 'pin' value { struct_value { fields { key: 'new' value { number_value: %s } } } } } } | 7392
+          card_numbers: [7, %s] | 4556737586899855
+          phones: [%s] | 14155523671
+          pin: %s | 7392
+          recovery_codes: [%s, -3] | 539205741
+          """)
+  void redactsNumbersOfEveryEncoding(String template, String secret) throws IOException {
+    assertProfileRedaction(template.formatted(secret), template.formatted(createToken(secret)));
+  }
+
+  @Test
+  void redactsADateOfBirthInPartsWithTheTokenOfItsText() throws IOException {
+    LocalDate date = LocalDate.parse("1963-11-27");
+    LocalDate token = LocalDate.parse(createToken(date.toString()));
+    String template =
+        "attributes { fields { key: 'dob' value { struct_value {"
+            + " fields { key: 'day' value { number_value: %2$d } }"
+            + " fields { key: 'month' value { number_value: %1$d } }"
+            + " fields { key: 'year' value { number_value: 1963 } } } } } }"
+            + " date_of_birth { year: 1963 month: %1$d day: %2$d } birthday { seconds: %3$d }"
+            + " year: 2027 month: 1 day: 9";
+    String json =
+        "{\"dob\":{\"day\":%2$d,\"month\":%1$d,\"year\":1963},\"due\":{\"month\":1,\"day\":9}}";
+
+    assertProfileRedaction(formatDate(template, date), formatDate(template, token));
+    assertThat(redactor.redactText(formatDate(json, date))).isEqualTo(formatDate(json, token));
+  }
+
   /** The tag of field 6 is the character {@code 0}. */
   @Test
   void redactsACardNumberBeforeADigitTagWithoutASchema() throws IOException {
@@ -123,6 +184,27 @@ class ProtobufMessagesTest {
       assertThat(redactor.redactMessage(MessageSchema.UNKNOWN, SchemaResolver.NONE, message))
           .isEqualTo(message);
     }
+  }
+
+  private static String formatDate(String template, LocalDate date) {
+    return template.formatted(
+        date.getMonthValue(), date.getDayOfMonth(), date.toEpochDay() * 86_400 + 60);
+  }
+
+  private void assertProfileRedaction(String text, String expectedText) throws IOException {
+    Descriptor type =
+        Accounts.PROTOTYPE.getDescriptorForType().getFile().findMessageTypeByName("Profile");
+    Message.Builder original = DynamicMessage.newBuilder(type);
+    Message.Builder expected = DynamicMessage.newBuilder(type);
+    TextFormat.merge(text, original);
+    TextFormat.merge(expectedText, expected);
+
+    assertThat(
+            DynamicMessage.parseFrom(
+                type,
+                redactor.redactMessage(
+                    DescriptorReader.readType(type), RESOLVER, original.build().toByteArray())))
+        .isEqualTo(expected.build());
   }
 
   private String createToken(String secret) {
