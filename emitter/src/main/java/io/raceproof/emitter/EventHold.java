@@ -1,6 +1,8 @@
 package io.raceproof.emitter;
 
+import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Event;
+import java.util.List;
 
 /**
  * Keeps events in the process while their producer may still revise them, for at most {@link
@@ -24,6 +26,13 @@ public interface EventHold {
    */
   default boolean requiresRelease() {
     return false;
+  }
+
+  /**
+   * Returns the values that the read {@code event} may not have found, although it has a result.
+   */
+  default List<Bytes> listUnmatchedValues(Event event) {
+    return List.of();
   }
 
   /** Returns the event to send. One hold's events arrive in their order of emission. */

@@ -6,9 +6,12 @@ import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.ValueSummary;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Finds the words of an event that could be tokens: long runs of Base64 characters, except names
@@ -35,11 +38,16 @@ final class TokenCandidates {
   /** A request does not issue what it has found in a store. Pass each hold's events in order. */
   boolean mayContainIssuedToken(Event event, EventHold hold) {
     boolean stored = readsExistingData(event);
+    Set<Long> unmatchedHashes = new HashSet<>();
+    if (stored) {
+      hold.listUnmatchedValues(event).forEach(value -> addHashes(value, unmatchedHashes));
+    }
     boolean issued = false;
     for (long hash : listHashes(event)) {
       issued |=
           !storedByWord.computeIfAbsent(
-              hash * HASH_MULTIPLIER + System.identityHashCode(hold), unused -> stored);
+              hash * HASH_MULTIPLIER + System.identityHashCode(hold),
+              unused -> stored && !unmatchedHashes.contains(hash));
       if (storedByWord.size() > MAX_WORD_COUNT) {
         storedByWord.remove(storedByWord.keySet().iterator().next());
       }
@@ -61,7 +69,7 @@ final class TokenCandidates {
         && (event.operation().protocol() == Protocol.SQL || foundCount == event.accesses().size());
   }
 
-  private static void addHashes(Bytes content, List<Long> hashes) {
+  private static void addHashes(Bytes content, Collection<Long> hashes) {
     byte[] bytes = content.unwrap();
     for (int start = 0, end = 0; start < bytes.length; start = ++end) {
       long hash = 0;

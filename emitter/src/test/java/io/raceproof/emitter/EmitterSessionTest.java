@@ -213,6 +213,27 @@ class EmitterSessionTest {
     assertThat(session.getLedger().acknowledged()).isZero();
   }
 
+  @Test
+  void readWhoseResultDoesNotMatchItsTokenStaysHeld() {
+    EventHold hold =
+        new EventHold() {
+          @Override
+          public boolean isReleased() {
+            return false;
+          }
+
+          @Override
+          public List<Bytes> listUnmatchedValues(Event event) {
+            return List.of(Bytes.ofUtf8("k3Jq8ZpX0vLm4TnB"));
+          }
+        };
+    emitRead("SELECT count(*) FROM grants WHERE id = 'k3Jq8ZpX0vLm4TnB'", hold);
+    emitCommand("INSERT INTO grants VALUES ('k3Jq8ZpX0vLm4TnB')", hold);
+    advanceMillis(12_000);
+
+    assertThat(session.getLedger().acknowledged()).isZero();
+  }
+
   private void emitRead(String request, EventHold hold) {
     Event event = SampleEvents.createWrite("grant", clock.readMicros(), 10);
     ValueSummary value = ValueSummary.ofNumber(7);

@@ -3,13 +3,17 @@ package io.raceproof.agent.context;
 import io.raceproof.agent.redact.EntryCredentials;
 import io.raceproof.agent.redact.EventScrubber;
 import io.raceproof.agent.redact.Redactor;
+import io.raceproof.agent.sql.RecordedQueries;
 import io.raceproof.emitter.EventHold;
 import io.raceproof.protocol.clock.CausalContext;
 import io.raceproof.protocol.clock.Label;
 import io.raceproof.protocol.clock.StepPath;
+import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Site;
 import io.raceproof.protocol.event.TaskState;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -102,6 +106,13 @@ final class EntryScope implements EventHold {
   @Override
   public boolean requiresRelease() {
     return getRedactor().isLogin();
+  }
+
+  @Override
+  public List<Bytes> listUnmatchedValues(Event event) {
+    return event.operation().protocol() == Protocol.SQL
+        ? RecordedQueries.listUnmatchedValues(event.operation())
+        : List.of();
   }
 
   @Override
