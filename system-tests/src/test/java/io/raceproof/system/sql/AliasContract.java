@@ -9,17 +9,22 @@ import io.raceproof.agent.hook.jdbc.JdbcRecorder;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.stores.api.Seed;
+import io.raceproof.stores.api.StoreSet;
 import io.raceproof.stores.api.UnknownRead;
 import io.raceproof.stores.sql.model.SqlIdentity;
 import io.raceproof.stores.sql.model.SqlResult;
 import io.raceproof.stores.sql.server.SqlDriver;
+import io.raceproof.system.LocalServers;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLTransactionRollbackException;
 import java.util.List;
 import java.util.Locale;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -38,6 +43,29 @@ abstract class AliasContract extends ConstraintContract {
 
     assertThat(JdbcRecorder.probeIdentity("jdbc:mysql:" + address))
         .isEqualTo(JdbcRecorder.probeIdentity("jdbc:mariadb:" + address + "?sslMode=disable"));
+  }
+
+  @Test
+  void privateServerGetsTheRecordedTimeZoneAndTheDumpsDefiner(@TempDir Path directory)
+      throws Exception {
+    assumeFalse(product.equals("postgresql"));
+    Files.writeString(
+        directory.resolve("dump.sql"),
+        "CREATE DEFINER=`shop`@`%` VIEW clock AS SELECT timestampdiff(HOUR, utc_timestamp(), now()) AS hours;");
+    execute(production, "SET GLOBAL time_zone = '+08:00'");
+    String options = "&forceConnectionTimeZoneToSession=false";
+    try (Connection recorded = JdbcRecorder.openConnection(productionUrl + options);
+        StoreSet stores = createStores(directory)) {
+      stores.prepareStore(recordRequest(recorded, UPDATE).get(0).operation());
+      try (Connection replayed =
+          JdbcRecorder.openConnection(LocalServers.startDatabase(stores, product) + options)) {
+        Event query = recordRequest(replayed, "SELECT hours FROM clock").get(0);
+
+        assertThat(SqlResult.decodeAll(query.operation().response())).hasToString("[(hours=8)]");
+      }
+    } finally {
+      execute(production, "SET GLOBAL time_zone = 'SYSTEM'");
+    }
   }
 
   @Test

@@ -101,9 +101,7 @@ final class Session {
         && identity.dialect() == SqlDialect.MYSQL) {
       identity = identity.withDatabase(database);
     } else if (value instanceof String schema && setterName.equals("setSchema")) {
-      server =
-          new SqlSession.Server(
-              server.hostName(), server.product(), schema, server.settings(), server.networkId());
+      server = server.withSchema(schema);
     }
   }
 

@@ -97,8 +97,13 @@ final class Expressions {
     }
     if (expression instanceof Function function
         && normalizeName(function.getName()).matches("unhex|uuid_to_bin")
-        && emptyIfNull(function.getParameters()).size() == 1) {
-      return toOperand(function.getParameters().get(0)).decodeHex();
+        && !emptyIfNull(function.getParameters()).isEmpty()) {
+      ExpressionList<?> arguments = function.getParameters();
+      return toOperand(arguments.get(0))
+          .decodeHex(
+              arguments.size() > 1
+                  ? toOperand(arguments.get(1))
+                  : Operand.ofConstant(SqlValue.NULL));
     }
     if (expression instanceof BooleanValue literal) {
       return Operand.ofConstant(SqlValue.ofBoolean(literal.getValue()));

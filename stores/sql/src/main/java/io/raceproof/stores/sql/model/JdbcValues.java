@@ -1,6 +1,7 @@
 package io.raceproof.stores.sql.model;
 
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.sql.Array;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
@@ -33,6 +34,9 @@ public final class JdbcValues {
 
   private static final Pattern QUOTED_ELEMENT = Pattern.compile("\"((?:[^\"\\\\]++|\\\\.)*+)\"");
   private static final Pattern PLAIN_ELEMENT = Pattern.compile("(?i)(?!null$)[^\\s{},\"\\\\]+");
+
+  /** The text that MariaDB's driver gives a BIT value above 1. */
+  private static final Pattern BIT_STRING = Pattern.compile("b'1[01]+'");
 
   private JdbcValues() {}
 
@@ -112,6 +116,10 @@ public final class JdbcValues {
     String text = rows.getString(index);
     if (text == null) {
       return SqlValue.NULL;
+    }
+    if (type == Types.BIT && BIT_STRING.matcher(text).matches()) {
+      return SqlValue.ofNumber(
+          new BigDecimal(new BigInteger(text.substring(2, text.length() - 1), 2)));
     }
     return switch (type) {
       // MySQL's drivers present TINYINT(1) as a Boolean, but it holds any byte.

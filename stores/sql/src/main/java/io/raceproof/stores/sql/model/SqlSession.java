@@ -1,6 +1,7 @@
 package io.raceproof.stores.sql.model;
 
 import io.raceproof.protocol.codec.Bytes;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -26,6 +27,9 @@ public record SqlSession(
   /** Names the line that holds the address. One line with the rest of the route follows it. */
   private static final String ROUTE_VERSION = "route1";
 
+  /** Names the line that holds the SQL mode. One line with the two time zone offsets follows it. */
+  private static final String DEFAULTS_VERSION = "defaults1";
+
   /** The user that a private server accepts without a password. */
   public static final String SANDBOX_USER = "root";
 
@@ -39,6 +43,7 @@ public record SqlSession(
     List<Setting> settings = new ArrayList<>();
     SchemaConstraints constraints = null;
     SqlRoute route = SqlRoute.DIRECT;
+    SessionDefaults defaults = null;
     while (reader.hasLine()) {
       List<String> setting = reader.readFields(2);
       if (setting.get(0).equals(CONSTRAINTS_VERSION)) {
@@ -48,6 +53,11 @@ public record SqlSession(
         route =
             new SqlRoute(
                 setting.get(1), rest.get(0), SqlRoute.Role.valueOf(rest.get(1)), rest.get(2));
+      } else if (setting.get(0).equals(DEFAULTS_VERSION)) {
+        List<String> offsets = reader.readFields(2);
+        defaults =
+            new SessionDefaults(
+                ZoneOffset.of(offsets.get(0)), ZoneOffset.of(offsets.get(1)), setting.get(1));
       } else {
         settings.add(new Setting(setting.get(0), setting.get(1)));
       }
@@ -59,7 +69,8 @@ public record SqlSession(
             fields.get(2),
             settings,
             Integer.parseInt(fields.get(5)),
-            route),
+            route,
+            defaults),
         Long.parseLong(fields.get(3)),
         Boolean.parseBoolean(fields.get(4)),
         constraints);
@@ -76,6 +87,12 @@ public record SqlSession(
                 snapshotReads,
                 server.networkId);
     server.settings.forEach(setting -> writer.writeFields(setting.name, setting.value));
+    SessionDefaults defaults = server.defaults;
+    if (defaults != null) {
+      writer
+          .writeFields(DEFAULTS_VERSION, defaults.sqlMode())
+          .writeFields(defaults.serverOffset(), defaults.clientOffset());
+    }
     SqlRoute route = server.route;
     writer
         .writeFields(ROUTE_VERSION, route.address())
@@ -106,6 +123,7 @@ public record SqlSession(
    * @param schema the schema of unqualified table names; empty on MySQL
    * @param settings the server's defaults that affect concurrency, such as the isolation level
    * @param networkId identifies the client's network if the server's address is loopback; else 0
+   * @param defaults null on PostgreSQL, and from an agent that predates them
    */
   public record Server(
       String hostName,
@@ -113,10 +131,11 @@ public record SqlSession(
       String schema,
       List<Setting> settings,
       int networkId,
-      SqlRoute route) {
+      SqlRoute route,
+      @Nullable SessionDefaults defaults) {
     public Server(
         String hostName, String product, String schema, List<Setting> settings, int networkId) {
-      this(hostName, product, schema, settings, networkId, SqlRoute.DIRECT);
+      this(hostName, product, schema, settings, networkId, SqlRoute.DIRECT, null);
     }
 
     /** A reported identity makes the client's network irrelevant. */
@@ -127,7 +146,12 @@ public record SqlSession(
           schema,
           settings,
           replacement.role() == SqlRoute.Role.UNKNOWN ? networkId : 0,
-          replacement);
+          replacement,
+          defaults);
+    }
+
+    public Server withSchema(String replacement) {
+      return new Server(hostName, product, replacement, settings, networkId, route, defaults);
     }
   }
 

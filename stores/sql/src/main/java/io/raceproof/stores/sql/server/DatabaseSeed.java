@@ -93,8 +93,11 @@ final class DatabaseSeed {
   }
 
   List<UnknownRead> findUnknownReads(List<Event> runEvents) throws SQLException {
-    return new UnknownReadFinder(database, state, recorded)
-        .findUnknownReads(BoundStatement.bindEvents(runEvents, database));
+    List<BoundStatement> run = BoundStatement.bindEvents(runEvents, database);
+    List<UnknownRead> reads = new ArrayList<>();
+    TimeZoneCheck.findDoubt(database, recorded, run).ifPresent(reads::add);
+    reads.addAll(new UnknownReadFinder(database, state, recorded).findUnknownReads(run));
+    return reads;
   }
 
   Map<EventId, Set<Access>> resolveAccesses(List<Event> runEvents) throws SQLException {

@@ -4,6 +4,7 @@ import static io.raceproof.stores.sql.server.Queries.executeStatement;
 import static io.raceproof.stores.sql.server.Queries.quoteName;
 
 import io.raceproof.stores.api.GeneratedKeys;
+import io.raceproof.stores.sql.model.SessionDefaults;
 import io.raceproof.stores.sql.model.SqlSession;
 import io.raceproof.stores.sql.model.SqlValue;
 import java.io.IOException;
@@ -19,6 +20,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntSupplier;
+import java.util.regex.Pattern;
 
 /** A private MariaDB or MySQL server without durability, whose lock waits never time out. */
 final class MysqlServer implements SqlServer {
@@ -44,9 +46,14 @@ final class MysqlServer implements SqlServer {
           "--character-set-server=utf8mb4",
           "--loose-information-schema-stats-expiry=0");
   private static final int UNKNOWN_VARIABLE_ERROR = 1193;
+  private static final int WRONG_VALUE_ERROR = 1231;
+  private static final int UNKNOWN_TIME_ZONE_ERROR = 1298;
+  private static final Pattern VALUE_CONSTRAINT =
+      Pattern.compile(" CHECK | enum\\(| SRID |cast\\(`[^`]+` as \\S+ array");
 
   private final ServerProcess process;
   private final int port;
+  private final String installedProduct;
   private final Connection administrator;
 
   /** Starts {@code product}, or the other engine of the family if only that is installed. */
@@ -58,8 +65,9 @@ final class MysqlServer implements SqlServer {
                 ? ServerProcess.requireProgram("mysqld", "mariadbd")
                 : ServerProcess.requireProgram("mariadbd", "mysqld"))
             .toRealPath();
+    installedProduct = program.endsWith("mariadbd") ? "mariadb" : "mysql";
     process.initializeData(
-        program.endsWith("mariadbd")
+        installedProduct.equals("mariadb")
             ? buildCommand(
                 ServerProcess.requireProgram("mariadb-install-db"),
                 List.of(
@@ -113,7 +121,37 @@ final class MysqlServer implements SqlServer {
   }
 
   @Override
+  public void applyDefaults(SessionDefaults defaults, String product) throws SQLException {
+    applyIfSupported("time_zone", defaults.serverOffset().getId().replace("Z", "+00:00"));
+    // The engines interpret modes such as ONLY_FULL_GROUP_BY differently.
+    if (product.equals(installedProduct)) {
+      // MySQL 8 refuses the first mode, and a driver adds the second to its own sessions.
+      applyIfSupported(
+          "sql_mode", defaults.sqlMode().replaceAll("(NO_AUTO_CREATE_USER|IGNORE_SPACE),?", ""));
+    }
+  }
+
+  /** {@link TimeZoneCheck} notices a refused zone, and a run's errors show a refused mode. */
+  private void applyIfSupported(String name, String value) throws SQLException {
+    try {
+      applySetting(new SqlSession.Setting(name, value));
+    } catch (SQLException e) {
+      if (e.getErrorCode() != WRONG_VALUE_ERROR && e.getErrorCode() != UNKNOWN_TIME_ZONE_ERROR) {
+        throw e;
+      }
+    }
+  }
+
+  @Override
   public String runScript(String database, Path script) throws IOException {
+    for (String account : SchemaScripts.listDefiners(script)) {
+      try {
+        executeStatement(administrator, "CREATE USER IF NOT EXISTS " + account);
+        executeStatement(administrator, "GRANT ALL ON *.* TO " + account + " WITH GRANT OPTION");
+      } catch (SQLException e) {
+        return "ERROR: cannot create the definer " + account + ": " + e.getMessage();
+      }
+    }
     return ServerProcess.runClient(
         List.of(
             ServerProcess.requireProgram("mariadb", "mysql").toString(),
@@ -152,10 +190,7 @@ final class MysqlServer implements SqlServer {
             .get(0)
             .get(1)
             .text();
-    return definition
-        .lines()
-        .filter(line -> line.contains(" CHECK ") || line.contains(" enum("))
-        .toList();
+    return definition.lines().filter(VALUE_CONSTRAINT.asPredicate()).toList();
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.raceproof.stores.sql.server;
 
 import io.raceproof.stores.sql.model.Condition;
 import io.raceproof.stores.sql.model.JdbcValues;
+import io.raceproof.stores.sql.model.SessionDefaults;
 import io.raceproof.stores.sql.model.SqlKeys;
 import io.raceproof.stores.sql.model.SqlStatement;
 import io.raceproof.stores.sql.model.SqlValue;
@@ -33,6 +34,8 @@ final class Placeholders {
 
   private static final long FIRST_SERIAL_NUMBER = 808_000_000;
   private static final Pattern STRING_LITERAL = Pattern.compile("'([^']+)'");
+  private static final Pattern SRID = Pattern.compile(" SRID (\\d{1,9})");
+  private static final String ORIGIN_WKB = "0101000000" + "00".repeat(2 * Double.BYTES);
 
   private Placeholders() {}
 
@@ -56,7 +59,10 @@ final class Placeholders {
       } else if (statement.getModel().traits().contains(StatementModel.Trait.CLOCK_FILTER)
           && scan.scan().filterColumns().contains(column.name())
           && column.typeName().matches("date.*|timestamp.*")) {
-        cells.put(column.name(), createValue(column, 0));
+        SessionDefaults defaults = statement.session().server().defaults();
+        cells.put(
+            column.name(),
+            createValue(column, 0, defaults == null ? ZoneOffset.UTC : defaults.serverOffset()));
       } else if (!scan.scan().exact()
           && scan.scan().filterColumns().contains(column.name())
           && statement.getModel().kind().isWrite()
@@ -142,8 +148,18 @@ final class Placeholders {
    * allows.
    */
   static SqlValue createValue(Table.Column column, int serialNumber) {
+    return createValue(column, serialNumber, ZoneOffset.UTC);
+  }
+
+  private static SqlValue createValue(Table.Column column, int serialNumber, ZoneOffset offset) {
     if (JdbcValues.isNumericType(column.type())) {
       return SqlValue.ofNumber(serialNumber + (column.size() >= 10 ? FIRST_SERIAL_NUMBER : 0));
+    }
+    String constraints = String.join(" ", column.constraints());
+    if (column.typeName().matches("point|geometry")) {
+      Matcher srid = SRID.matcher(constraints);
+      int sridBits = srid.find() ? Integer.reverseBytes(Integer.parseInt(srid.group(1))) : 0;
+      return new SqlValue(SqlValue.Type.BINARY, HexFormat.of().toHexDigits(sridBits) + ORIGIN_WKB);
     }
     if (JdbcValues.isBinaryType(column.type())) {
       return new SqlValue(SqlValue.Type.BINARY, HexFormat.of().toHexDigits(serialNumber));
@@ -151,16 +167,15 @@ final class Placeholders {
     if (column.typeName().equals("uuid")) {
       return SqlValue.ofText(new UUID(0, serialNumber).toString());
     }
-    String constraints = String.join(" ", column.constraints());
     if (column.typeName().startsWith("json")
         || column.type() == Types.ARRAY
         || constraints.contains("json_valid")) {
-      return SqlValue.ofText("{}");
+      return SqlValue.ofText(constraints.contains(" array)") ? "[]" : "{}");
     }
     Matcher label = STRING_LITERAL.matcher(constraints);
     // A time just ahead passes both `> now()` and `> now() - interval`.
     LocalDateTime time =
-        LocalDateTime.now(ZoneOffset.UTC).withNano(0).plusHours(1).plusSeconds(serialNumber);
+        LocalDateTime.now(offset).withNano(0).plusHours(1).plusSeconds(serialNumber);
     String text = "unknown" + serialNumber;
     return switch (column.type()) {
       case Types.BIT, Types.BOOLEAN -> SqlValue.ofNumber(0);

@@ -4,6 +4,7 @@ import io.raceproof.protocol.config.Glob;
 import io.raceproof.protocol.config.ServiceEntry;
 import io.raceproof.protocol.finding.SandboxException;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -27,7 +28,21 @@ final class SchemaScripts {
       Pattern.compile(
           "(role|table|index|sequence|database) \".*\" does not exist|already exists|database exists|Unknown table|unrecognized configuration parameter|Unknown system variable|GTID_PURGED");
 
+  private static final String ACCOUNT_PART = "(?:`[^`\\n]*`|'[^'\\n]*'|\"[^\"\\n]*\"|[\\w.$]+)";
+  private static final Pattern DEFINER =
+      Pattern.compile("(?i)\\bDEFINER\\s*=\\s*(" + ACCOUNT_PART + "@" + ACCOUNT_PART + ")");
+
   private SchemaScripts() {}
+
+  /** Returns the MySQL accounts, as quoted in {@code script}, under which its stored code runs. */
+  static List<String> listDefiners(Path script) throws IOException {
+    return DEFINER
+        .matcher(new String(Files.readAllBytes(script), StandardCharsets.UTF_8))
+        .results()
+        .map(match -> match.group(1))
+        .distinct()
+        .toList();
+  }
 
   /** Returns the first error in a client's output that may have left the schema incomplete. */
   static Optional<String> findError(String clientOutput) {

@@ -1,5 +1,6 @@
 package io.raceproof.stores.sql.server;
 
+import io.raceproof.stores.sql.model.SessionDefaults;
 import io.raceproof.stores.sql.model.SqlSession;
 import io.raceproof.stores.sql.model.SqlValue;
 import java.io.Closeable;
@@ -27,6 +28,11 @@ interface SqlServer extends Closeable {
   void applySetting(SqlSession.Setting setting) throws SQLException;
 
   /**
+   * Gives new connections the {@code defaults} of a production server that runs {@code product}.
+   */
+  default void applyDefaults(SessionDefaults defaults, String product) throws SQLException {}
+
+  /**
    * Runs a script with the engine's own client, past any failed statement, and returns its output.
    */
   String runScript(String database, Path script) throws IOException;
@@ -38,7 +44,8 @@ interface SqlServer extends Closeable {
   String getStoredCodeQuery();
 
   /**
-   * Returns the text of {@code table}'s CHECK constraints, and each enum column with its labels.
+   * Returns the text of {@code table}'s CHECK constraints, each enum column with its labels, each
+   * column with an SRID, and each index that needs a column to be an array.
    */
   List<String> listValueConstraints(Connection connection, String schema, String table)
       throws SQLException;

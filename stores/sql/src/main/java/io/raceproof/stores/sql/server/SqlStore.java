@@ -18,6 +18,7 @@ import io.raceproof.stores.api.Seed;
 import io.raceproof.stores.api.StoreEnvironment;
 import io.raceproof.stores.api.UnknownRead;
 import io.raceproof.stores.sql.model.Execution;
+import io.raceproof.stores.sql.model.SessionDefaults;
 import io.raceproof.stores.sql.model.SqlDialect;
 import io.raceproof.stores.sql.model.SqlIdentity;
 import io.raceproof.stores.sql.model.SqlRoute;
@@ -28,6 +29,9 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -55,6 +59,7 @@ final class SqlStore implements PrivateStore {
   private final Map<String, String> databasesByAlias = new HashMap<>();
   private final Set<Map.Entry<String, Path>> executedScripts = new HashSet<>();
   private final Map<String, String> appliedSettings = new HashMap<>();
+  private final Set<SessionDefaults> appliedDefaults = new HashSet<>();
 
   /** The first failure of each database's scripts, by its name. */
   private final Map<String, String> scriptErrors = new HashMap<>();
@@ -105,6 +110,10 @@ final class SqlStore implements PrivateStore {
           server.applySetting(setting);
         }
       }
+      SessionDefaults defaults = findDefaults(operation);
+      if (defaults != null && appliedDefaults.add(defaults)) {
+        server.applyDefaults(defaults, recordedServer.product());
+      }
       addDatabase(server, identity, recordedServer.schema());
       if (identity.dialect() == SqlDialect.MYSQL && operation.completion() == Completion.REPLIED) {
         for (Execution execution : BoundStatement.decodeExecutions(operation)) {
@@ -140,11 +149,33 @@ final class SqlStore implements PrivateStore {
     }
   }
 
+  /** Returns null for a sandbox's own operation, and for a replica's once any defaults apply. */
+  private @Nullable SessionDefaults findDefaults(Operation operation) {
+    SqlSession.Server recorded = SqlSession.fromBytes(operation.seedHints()).server();
+    return operation.completion() == Completion.PENDING
+            || (recorded.route().role() == SqlRoute.Role.REPLICA && !appliedDefaults.isEmpty())
+        ? null
+        : recorded.defaults();
+  }
+
+  /** Open connections keep the time zone with which they started. */
+  private boolean needsOtherTimeZone(Operation recorded) {
+    SessionDefaults defaults = findDefaults(recorded);
+    if (defaults == null || server == null) {
+      return false;
+    }
+    ZoneOffset offset = defaults.serverOffset();
+    return appliedDefaults.isEmpty()
+        ? !offset.equals(ZoneId.systemDefault().getRules().getOffset(Instant.now()))
+        : appliedDefaults.stream().map(SessionDefaults::serverOffset).noneMatch(offset::equals);
+  }
+
   /** A service that connected before its pooler's alias was known has a database of that name. */
   @Override
   public synchronized boolean isMisrouted(Operation recorded) {
     return databases.containsKey(
-        SqlSession.fromBytes(recorded.seedHints()).server().route().alias());
+            SqlSession.fromBytes(recorded.seedHints()).server().route().alias())
+        || needsOtherTimeZone(recorded);
   }
 
   /**

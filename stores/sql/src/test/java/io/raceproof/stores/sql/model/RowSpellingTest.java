@@ -33,6 +33,7 @@ class RowSpellingTest {
       id = 7 | SET STATEMENT max_statement_time = 5, sort_buffer_size = 6 FOR UPDATE t SET n = 1 WHERE id = 7
       id = 0x3f2a | UPDATE t SET n = 1 WHERE id = unhex('3F2A')
       id = 0x3f2a | UPDATE t SET n = 1 WHERE id = uuid_to_bin('3f-2a')
+      id = 0x4e8a7b4d3f2a9c1e9a | UPDATE t SET n = 1 WHERE id = uuid_to_bin('3f2a9c1e-7b4d-4e8a-9a', 1)
       code = 'GIFT' | UPDATE t SET n = 1 WHERE code = 'GIFT  '
       """)
   void writeConflictsWithTheQueryOfItsRow(String filter, String write) {
