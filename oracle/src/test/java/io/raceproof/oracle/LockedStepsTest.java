@@ -68,7 +68,7 @@ class LockedStepsTest {
     }
 
     long drawNumbers(ModelClient client, long amount) {
-      return amount + 10 * drawNumber(client, "first:c7") + drawNumber(client, "second:c7");
+      return amount * drawNumber(client, "first:c7") * drawNumber(client, "second:c7");
     }
 
     long applyPromotions(ModelClient client, long amount) {
