@@ -1,5 +1,9 @@
 package io.raceproof.checker;
 
+import java.util.Set;
+import java.util.Comparator;
+import java.util.stream.Collectors;
+import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.config.Dependency;
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.AccessType;
@@ -50,31 +54,53 @@ record AssumptionCheck(Production production, Certificate certificate) {
         || !first.operation().request().equals(second.operation().request())) {
       return false;
     }
-    return findFaithfulCounterpart(firstIndex)
-        .flatMap(
-            own ->
-                findFaithfulCounterpart(secondIndex)
-                    .filter(
-                        other ->
-                            (!listResources(own).equals(listResources(other))
-                                    && !(wasSplitByStore(first) && wasSplitByStore(second)))
-                                || (Steps.hasAccess(own, AccessType.UPDATE::equals)
-                                    && !own.operation()
-                                        .request()
-                                        .equals(other.operation().request()))))
-        .isPresent();
+    List<Event> own = listRecordedParts(firstIndex);
+    List<Event> other = listRecordedParts(secondIndex);
+    return !own.isEmpty()
+        && !other.isEmpty()
+        && !(collectResources(own).equals(collectResources(other))
+            && collectScriptCalls(own).equals(collectScriptCalls(other)));
   }
 
-  /** Whether production accessed all keys of {@code batch} at its site, on more than one store. */
-  private boolean wasSplitByStore(Event batch) {
-    List<Resource> resources = listResources(batch);
-    return resources.stream().map(Resource::store).distinct().count() > 1
-        && production
-            .streamTrace(batch.position().traceId())
-            .filter(event -> event.site().equals(batch.site()))
-            .flatMap(event -> listResources(event).stream())
-            .toList()
-            .containsAll(resources);
+  /** Lists a step's faithful counterpart and, for a batch, the parts that its other stores got. */
+  private List<Event> listRecordedParts(int index) {
+    Event batch = getSteps().get(index).event();
+    return findFaithfulCounterpart(index).stream()
+        .flatMap(
+            first ->
+                Stream.concat(
+                    Stream.of(first),
+                    listStores(batch).stream()
+                        .filter(store -> !listStores(first).contains(store))
+                        .flatMap(store -> findPart(batch, first, store).stream())))
+        .toList();
+  }
+
+  /** A site may send several batches, so a part with the keys of {@code batch} is preferred. */
+  private Optional<Event> findPart(Event batch, Event firstPart, String store) {
+    return production
+        .streamTrace(batch.position().traceId())
+        .filter(event -> event.site().equals(batch.site()) && listStores(event).contains(store))
+        .min(
+            Comparator.comparing((Event part) -> !listResources(batch).containsAll(listResources(part)))
+                .thenComparingLong(
+                    part ->
+                        Math.abs(part.position().startMicros() - firstPart.position().startMicros())));
+  }
+
+  private static List<String> listStores(Event event) {
+    return listResources(event).stream().map(Resource::store).distinct().toList();
+  }
+
+  private static Set<Resource> collectResources(List<Event> parts) {
+    return parts.stream().flatMap(part -> listResources(part).stream()).collect(Collectors.toSet());
+  }
+
+  private static Set<Bytes> collectScriptCalls(List<Event> parts) {
+    return parts.stream()
+        .filter(part -> Steps.hasAccess(part, AccessType.UPDATE::equals))
+        .map(part -> part.operation().request())
+        .collect(Collectors.toSet());
   }
 
   /**

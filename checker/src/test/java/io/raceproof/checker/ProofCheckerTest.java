@@ -194,6 +194,17 @@ class ProofCheckerTest {
   }
 
   @Test
+  void rejectsOneKeyWhereOnlyTheSecondPartsOfABatchDiffer() {
+    Access first = Access.of(new Resource("node-1", "a", ""), AccessType.READ);
+    Access second = Access.of(new Resource("node-2", "pod-1", ""), AccessType.READ);
+    Access recorded = Access.of(new Resource("node-2", "pod-2", ""), AccessType.READ);
+    lostUpdate.splitRecordedStep(0, List.of(first, second), first, second);
+    lostUpdate.splitRecordedStep(2, List.of(first, second), first, recorded);
+
+    lostUpdate.assertRejected(SCHEDULE, "steps 0 and 2 are equal, but each process sent its own");
+  }
+
+  @Test
   void rejectsBorrowedAcceptanceBesideAnotherEffect() {
     EditableBundle bundle = new EditableBundle("double-charge");
     bundle
