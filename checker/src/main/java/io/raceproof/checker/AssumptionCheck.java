@@ -1,8 +1,5 @@
 package io.raceproof.checker;
 
-import java.util.Set;
-import java.util.Comparator;
-import java.util.stream.Collectors;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.config.Dependency;
 import io.raceproof.protocol.event.Access;
@@ -16,9 +13,12 @@ import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.finding.Certificate;
 import io.raceproof.protocol.http.RecordedResponse;
 import io.raceproof.protocol.run.RunStep;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -82,10 +82,12 @@ record AssumptionCheck(Production production, Certificate certificate) {
         .streamTrace(batch.position().traceId())
         .filter(event -> event.site().equals(batch.site()) && listStores(event).contains(store))
         .min(
-            Comparator.comparing((Event part) -> !listResources(batch).containsAll(listResources(part)))
+            Comparator.comparing(
+                    (Event part) -> !listResources(batch).containsAll(listResources(part)))
                 .thenComparingLong(
                     part ->
-                        Math.abs(part.position().startMicros() - firstPart.position().startMicros())));
+                        Math.abs(
+                            part.position().startMicros() - firstPart.position().startMicros())));
   }
 
   private static List<String> listStores(Event event) {

@@ -88,7 +88,10 @@ public record SplitClaims(Comparison comparison, boolean assumesLocks) {
                     .filter(other -> other != actor)
                     .flatMap(other -> comparison.getSoloRun(other).streamAccesses(other))
                     .anyMatch(
-                        other -> other.isWrite() && (assumesLocks || isConditional(other)) && other.overlaps(claim)));
+                        other ->
+                            other.isWrite()
+                                && (assumesLocks || isConditional(other))
+                                && other.overlaps(claim)));
   }
 
   /**

@@ -33,6 +33,17 @@ class CommandLineIT {
     Files.writeString(directory.resolve("bad.yaml"), "\nservice: {}\n");
   }
 
+  @Test
+  void writesJvmWarningsToStandardError() throws IOException {
+    Script.Result result =
+        script.runShell(
+            "RACEPROOF_JAVA_OPTS=-Xlog:gc+jni+cds:stderr '%s' --help"
+                .formatted(script.root().resolve("bin/raceproof")));
+
+    assertThat(result.errors()).contains("[warning]");
+    assertThat(result.output()).startsWith("Usage:");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
