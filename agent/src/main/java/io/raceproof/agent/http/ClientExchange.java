@@ -31,6 +31,8 @@ public final class ClientExchange implements Joinable, ContentSource {
   /** A main thread that goes on calling runs a loop, not the start-up. */
   private static final AtomicInteger REMAINING_STARTUP_CALLS = new AtomicInteger(64);
 
+  private static final ThirdPartyTargets THIRD_PARTIES = new ThirdPartyTargets();
+
   private final Call call;
   private final boolean startup;
   private final RequestHead head;
@@ -99,6 +101,9 @@ public final class ClientExchange implements Joinable, ContentSource {
     status = statusCode;
     responseHeaders = headers;
 
+    if (!replay) {
+      THIRD_PARTIES.recordResponse(head.target(), statusCode, headers.getContext() != null);
+    }
     calleeRecorded = call.receiveReply(headers.getContext()) && !replay && !startup;
     bodiesAtCallee = calleeRecorded && !headers.areBodiesAtCaller();
     boolean bodiless = statusCode == 204 || statusCode == 304 || head.method().equals("HEAD");
@@ -243,9 +248,17 @@ public final class ClientExchange implements Joinable, ContentSource {
   }
 
   private Operation createOperation(Bytes request, Bytes response) {
-    Bytes hints =
-        calleeRecorded && !bodiesAtCallee ? Operation.INSTRUMENTED_CALLEE_HINT : Bytes.EMPTY;
-    return new Operation(Protocol.HTTP, head.target(), request, response, outcome, hints);
+    return new Operation(Protocol.HTTP, head.target(), request, response, outcome, getHints());
+  }
+
+  private Bytes getHints() {
+    if (calleeRecorded) {
+      return bodiesAtCallee ? Bytes.EMPTY : Operation.INSTRUMENTED_CALLEE_HINT;
+    }
+    return (outcome != Completion.REPLIED || status >= 500)
+            && THIRD_PARTIES.isThirdParty(head.target())
+        ? Operation.THIRD_PARTY_HINT
+        : Bytes.EMPTY;
   }
 
   private HttpBody getBody(BodyCapture capture, List<HttpHeader> headers, Redactor redactor) {

@@ -158,6 +158,18 @@ class HttpClientIT {
 
   @ParameterizedTest
   @EnumSource
+  void marksAThirdPartysError(Client client) throws Exception {
+    sendCall(client, getDependencyUrl("/status/200"));
+    Event call =
+        app.waitForEvent(
+            sendCall(client, getDependencyUrl("/status/502")), EventKind.CALL, "/status/502");
+
+    assertThat(call.operation().seedHints())
+        .isEqualTo(mode == InstrumentedJvm.Mode.RECORD ? Operation.THIRD_PARTY_HINT : Bytes.EMPTY);
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void timedOutCallStaysUnjoined(Client client) throws Exception {
     HttpApp.Exchange exchange = sendCall(client, getDependencyUrl("/hang"));
     Event call = app.waitForEvent(exchange, EventKind.CALL, "/hang");

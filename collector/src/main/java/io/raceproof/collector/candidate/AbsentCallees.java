@@ -38,6 +38,7 @@ record AbsentCallees(List<Event> calls) {
   boolean hasUnknownCallee() {
     return calls.stream()
         .filter(call -> !hasInstrumentedCallee(call))
+        .filter(call -> !call.operation().seedHints().equals(Operation.THIRD_PARTY_HINT))
         .anyMatch(
             call ->
                 isAbandoned(call)

@@ -1,5 +1,7 @@
 package io.raceproof.collector.candidate;
 
+import io.raceproof.protocol.cluster.WindowDefect;
+import io.raceproof.analysis.window.Windows;
 import io.raceproof.analysis.window.Completeness;
 import io.raceproof.analysis.window.Completeness.State;
 import io.raceproof.analysis.window.WindowView;
@@ -171,16 +173,13 @@ final class CandidateAssembly {
     boolean pending =
         parts.stream().anyMatch(part -> part.state() == State.OPEN)
             || closure.getLinks().stream()
-                .anyMatch(
-                    link ->
-                        !link.resolved()
-                            && !link.isDelivery()
-                            && isRecent(link.event().position().endMicros(), view));
+                .anyMatch(link -> mayGainDelivery(link, view));
     if (pending) {
       // These traces may gain detached work while the candidate waits.
       traces.forEach(trace -> wholeTraceIds.remove(trace.traceId()));
     }
     List<String> omissions = new ArrayList<>(closure.listOmissions());
+    findLostDelivery(view).ifPresent(omissions::add);
     for (Trace trace : closure.listRelatedTraces()) {
       State state = trace.events().isEmpty() ? State.INCOMPLETE : judgeTrace(trace, view).state();
       if (state == State.COMPLETE) {
@@ -200,6 +199,31 @@ final class CandidateAssembly {
     }
     traces.removeIf(trace -> trace.events().isEmpty());
     return new Candidate(closure.getWitness(), traces, List.copyOf(missing), null, omissions);
+  }
+
+  private static boolean mayGainDelivery(TraceClosure.Link link, WindowView view) {
+    return !link.isDelivery()
+        && ((!link.resolved() && isRecent(link.event().position().endMicros(), view))
+            || judgeDeliveryWindows(link, view).state() == State.OPEN);
+  }
+
+  /** Describes a loss that could explain a publish without a delivery. */
+  private Optional<String> findLostDelivery(WindowView view) {
+    return closure.getLinks().stream()
+        .filter(link -> !link.isDelivery() && !link.resolved())
+        .flatMap(link -> judgeDeliveryWindows(link, view).missingEvidence().stream())
+        .findFirst()
+        .map(loss -> "any delivery of a published message, because " + loss.detail());
+  }
+
+  /** Judges the covered windows in which any emitter may have consumed {@code publish}. */
+  private static Completeness judgeDeliveryWindows(TraceClosure.Link publish, WindowView view) {
+    long publishMicros = publish.event().position().endMicros();
+    long coveredMicros = Windows.getStart(view.coverage().throughMicros()) - 1;
+    return view.judgeWindows(
+        publishMicros,
+        Math.max(publishMicros, Math.min(publishMicros + OPTIONAL_TIMEOUT_MICROS, coveredMicros)),
+        defect -> defect.scope() != WindowDefect.Scope.KEYS);
   }
 
   private Completeness judgeTrace(Trace trace, WindowView view) {

@@ -1,5 +1,7 @@
 package io.raceproof.collector.simulation;
 
+import io.raceproof.protocol.event.MessageLink;
+import java.util.function.ObjLongConsumer;
 import static io.raceproof.collector.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -33,7 +35,13 @@ class AbsentCalleeTest {
     BODIES_AT_CALLER,
     TIMEOUT,
     PROXY_TIMEOUT,
-    THIRD_PARTY
+    THIRD_PARTY,
+    THIRD_PARTY_ERROR,
+    THIRD_PARTY_TIMEOUT;
+
+    boolean isThirdParty() {
+      return compareTo(THIRD_PARTY) >= 0;
+    }
   }
 
   @BeforeEach
@@ -43,7 +51,7 @@ class AbsentCalleeTest {
   }
 
   @ParameterizedTest
-  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "THIRD_PARTY")
+  @EnumSource(mode = EnumSource.Mode.MATCH_NONE, names = "THIRD_PARTY.*")
   void candidateWaitsForADelayedCallee(Reply reply) {
     assertThat(runRace(reply, 9))
         .isNotEmpty()
@@ -58,7 +66,7 @@ class AbsentCalleeTest {
   }
 
   @ParameterizedTest
-  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "THIRD_PARTY")
+  @EnumSource(mode = EnumSource.Mode.MATCH_NONE, names = "THIRD_PARTY.*")
   void lateCalleeMakesTheCandidateIncomplete(Reply reply) {
     assertThat(runRace(reply, 25))
         .isNotEmpty()
@@ -77,15 +85,43 @@ class AbsentCalleeTest {
         .noneMatch(candidate -> candidate.missingEvidence().isEmpty());
   }
 
-  @Test
-  void thirdPartyReplyNeedsNoUnrelatedEmitter() {
-    assertThat(runRace(Reply.THIRD_PARTY, 60))
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.MATCH_ALL, names = "THIRD_PARTY.*")
+  void thirdPartyReplyNeedsNoUnrelatedEmitter(Reply reply) {
+    assertThat(runRace(reply, 60))
         .isNotEmpty()
         .flatMap(Candidate::missingEvidence)
         .isEmpty();
   }
 
+  @Test
+  void candidateWaitsForADelayedConsumer() {
+    assertThat(runRace(this::emitMessage, 12))
+        .isNotEmpty()
+        .allSatisfy(
+            candidate -> {
+              assertThat(candidate.missingEvidence()).isEmpty();
+              assertThat(candidate.omissions()).isEmpty();
+              assertThat(candidate.traces()).hasSize(4);
+            });
+  }
+
+  @Test
+  void silentConsumerPreventsARefutationButNoReport() {
+    assertThat(runRace(this::emitMessage, 60))
+        .isNotEmpty()
+        .allSatisfy(
+            candidate -> {
+              assertThat(candidate.missingEvidence()).isEmpty();
+              assertThat(candidate.omissions()).singleElement().asString().contains("billing");
+            });
+  }
+
   private List<Candidate> runRace(Reply reply, int calleeDelaySeconds) {
+    return runRace((trace, callMicros) -> emitCall(trace, callMicros, reply), calleeDelaySeconds);
+  }
+
+  private List<Candidate> runRace(ObjLongConsumer<TraceBuilder> secondStep, int calleeDelaySeconds) {
     callee.setDisconnected(true);
     cluster.queue.scheduleTask(calleeDelaySeconds * SECOND, () -> callee.setDisconnected(false));
     long startMicros = caller.readMicros();
@@ -95,7 +131,17 @@ class AbsentCalleeTest {
     for (TraceBuilder trace : traces) {
       long callMicros = caller.readMicros();
       cluster.queue.runFor(SECOND / 10);
-      if (reply != Reply.THIRD_PARTY) {
+      secondStep.accept(trace, callMicros);
+      emitAccess(trace, 3, AccessType.WRITE);
+      caller.emitEvent(
+          trace.createMessage(EventKind.ENTRY, Workload.endStep(caller, startMicros, 0)));
+    }
+    cluster.queue.runFor(40 * SECOND);
+    return cluster.history.candidates;
+  }
+
+  private void emitCall(TraceBuilder trace, long callMicros, Reply reply) {
+      if (!reply.isThirdParty()) {
         callee.emitEvent(
             trace.createMessage(EventKind.ENTRY, Workload.endStep(callee, callMicros, 2, 0)));
       }
@@ -103,12 +149,15 @@ class AbsentCalleeTest {
           trace
               .createMessage(EventKind.CALL, Workload.endStep(caller, callMicros, 2))
               .withOperation(createCall(reply)));
-      emitAccess(trace, 3, AccessType.WRITE);
-      caller.emitEvent(
-          trace.createMessage(EventKind.ENTRY, Workload.endStep(caller, startMicros, 0)));
-    }
-    cluster.queue.runFor(40 * SECOND);
-    return cluster.history.candidates;
+  }
+
+  private void emitMessage(TraceBuilder trace, long publishMicros) {
+    List<MessageLink> links = List.of(new MessageLink(100 + trace.traceId(), 0));
+    caller.emitEvent(
+        trace.createEvent(EventKind.COMMAND, Workload.endStep(caller, publishMicros, 2), Bytes.EMPTY, List.of(), links));
+    callee.emitEvent(
+        new TraceBuilder(10 + trace.traceId(), publishMicros, "payments")
+            .createEvent(EventKind.ENTRY, Workload.endStep(callee, publishMicros, 0), Bytes.EMPTY, List.of(), links));
   }
 
   private void emitAccess(TraceBuilder trace, int step, AccessType type) {
@@ -125,6 +174,9 @@ class AbsentCalleeTest {
           new Operation(
               Protocol.HTTP, "billing:80", Bytes.EMPTY, Bytes.EMPTY, Completion.TIMED_OUT);
       case PROXY_TIMEOUT -> createRepliedCall(504, empty, Bytes.EMPTY);
+      case THIRD_PARTY_ERROR -> createRepliedCall(503, empty, Operation.THIRD_PARTY_HINT);
+      case THIRD_PARTY_TIMEOUT ->
+          createCall(Reply.TIMEOUT).withContent(Bytes.EMPTY, Bytes.EMPTY, Operation.THIRD_PARTY_HINT);
       case THIRD_PARTY -> createRepliedCall(200, empty, Bytes.EMPTY);
     };
   }

@@ -21,6 +21,9 @@ public record Operation(
   /** The hints of a call that holds its own bodies, although an instrumented callee replied. */
   public static final Bytes INSTRUMENTED_CALLEE_HINT = Bytes.wrap(new byte[] {1});
 
+  /** The hints of a failed call to an address at which only uninstrumented servers have replied. */
+  public static final Bytes THIRD_PARTY_HINT = Bytes.wrap(new byte[] {2});
+
   public Operation(
       Protocol protocol, String target, Bytes request, Bytes response, Completion completion) {
     this(protocol, target, request, response, completion, Bytes.EMPTY);
