@@ -67,7 +67,12 @@ final class SilenceAnnouncer {
       String url = sender.getBaseUrl(webhook) + "/coverage";
       String text =
           WebhookSender.escapeText(String.join("\n", SilentEmitters.describeEmitters(due)));
-      sender.postPayload(webhook, formatDeliveryId(due), new Payload(text + "\n" + url, url, due));
+      try {
+        sender.postPayload(webhook, formatDeliveryId(due), new Payload(text + "\n" + url, url, due));
+      } finally {
+        // A post that times out lasts a whole interval, and reports share this thread.
+        nextCheckAt = clock.instant().plus(CHECK_INTERVAL);
+      }
       announcedIds.addAll(collectIds(due));
     }
   }

@@ -1,5 +1,6 @@
 package io.raceproof.server.node;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -23,7 +24,7 @@ class SilenceAnnouncerTest {
   private static final Instant LAST_SEAL = Instant.parse("2027-01-08T00:00:00Z");
 
   private List<EmitterStatus> emitters = List.of(createSilentEmitter("00000000000000a1"));
-  private Duration clockError = Duration.ZERO;
+  private volatile Duration clockError = Duration.ZERO;
   private Instant now = LAST_SEAL;
   private final SilenceAnnouncer announcer =
       new SilenceAnnouncer(
@@ -73,6 +74,25 @@ class SilenceAnnouncerTest {
     assertThat(deliveryIds.get(1)).isEqualTo(deliveryIds.get(0)).isNotEqualTo(deliveryIds.get(2));
   }
 
+  @Test
+  void slowFailedPostLeavesTheNextIntervalToReports() throws IOException {
+    AtomicInteger postCount = new AtomicInteger();
+    try (StubServer receiver =
+        new StubServer(
+            exchange -> {
+              postCount.incrementAndGet();
+              clockError = Duration.ofSeconds(10);
+              exchange.sendResponseHeaders(504, -1);
+            })) {
+      URI url = URI.create(receiver.url);
+      assertThatThrownBy(() -> runChecks(url, 5)).hasMessageContaining("504");
+      now = now.plusSeconds(2);
+      runCheck(url);
+    }
+
+    assertThat(postCount).hasValue(1);
+  }
+
   private Instant getSystemTime() {
     return now.plus(clockError);
   }
@@ -93,13 +113,17 @@ class SilenceAnnouncerTest {
   }
 
   private void runChecks(URI url, int checkCount) throws IOException {
+    for (int count = 0; count < checkCount; count++) {
+      now = now.plusSeconds(10);
+      runCheck(url);
+    }
+  }
+
+  private void runCheck(URI url) throws IOException {
     ClusterStatus status =
         Json.MAPPER.convertValue(
             Map.of("emitters", emitters, "nodes", List.of()), ClusterStatus.class);
-    for (int count = 0; count < checkCount; count++) {
-      now = now.plusSeconds(10);
-      announcer.announceIfDue(
-          new ServerConfiguration.Webhook(url, "", "", Severity.LOW), () -> status, now);
-    }
+    announcer.announceIfDue(
+        new ServerConfiguration.Webhook(url, "", "", Severity.LOW), () -> status, now);
   }
 }
