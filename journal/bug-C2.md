@@ -19,5 +19,8 @@ Late reports on such a machine remain: its one sandbox worker decided fewer conf
 | With the three fixes | 65 to 110 | One violation: a replaced disk was not ready in time, because [a hung controller was ready](bug-hung-disk-ready.md). The run ended before the backlog that the fixes address |
 | The jars of a failed build, by mistake | 190 | Stopped. A hung leader was replaced in 26 s, but its successors' followers took 4 s to answer, and the test saw no new leader |
 | With the readiness fix too | 160 to 190 | A replaced disk was not ready in time: its node listened three minutes after the stop |
+| b5c5e929 | 2, then 120 to 140 | The second replaced disk was not ready in time, because of [the slow repair](bug-slow-repair.md) |
+| With batches of blobs | 100 to 170 | The second drain failed. Of 8,414 conflicts, 201 had no finding when the run ended, for an unknown cause; 4,360 were `pending`, and 42 reports were late |
+| With all of that page's fixes | 40 to 90 | The two restored controllers' nodes were not ready within 120 s: they listened after 35 s, and a rebuild took 73 s. Of 8,799 conflicts, 389 were still `pending`. None lacked its finding, and no report was late |
 
 The ten-million-event step (C3) and the status timeouts at five million events per second (C9) were not tried on one machine.

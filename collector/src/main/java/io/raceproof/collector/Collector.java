@@ -93,6 +93,11 @@ public final class Collector implements OperationSource, Closeable {
     return repair;
   }
 
+  /** See {@link CollectorNode#isDiskHung}. */
+  public boolean isDiskHung() {
+    return Objects.requireNonNull(startedNode).isDiskHung();
+  }
+
   /** See {@link CollectorNode#isReady}. */
   public boolean isReady() {
     return readiness.getAsBoolean();

@@ -1,13 +1,13 @@
 package io.raceproof.collector.candidate;
 
-import io.raceproof.protocol.cluster.WindowDefect;
-import io.raceproof.analysis.window.Windows;
 import io.raceproof.analysis.window.Completeness;
 import io.raceproof.analysis.window.Completeness.State;
 import io.raceproof.analysis.window.WindowView;
+import io.raceproof.analysis.window.Windows;
 import io.raceproof.collector.CollectorSettings;
 import io.raceproof.collector.lookup.LookupResult;
 import io.raceproof.collector.peer.LookupKey;
+import io.raceproof.protocol.cluster.WindowDefect;
 import io.raceproof.protocol.cluster.WitnessOffer;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.json.CompressedJson;
@@ -172,8 +172,7 @@ final class CandidateAssembly {
     missing.addAll(lookupEvidence);
     boolean pending =
         parts.stream().anyMatch(part -> part.state() == State.OPEN)
-            || closure.getLinks().stream()
-                .anyMatch(link -> mayGainDelivery(link, view));
+            || closure.getLinks().stream().anyMatch(link -> mayGainDelivery(link, view));
     if (pending) {
       // These traces may gain detached work while the candidate waits.
       traces.forEach(trace -> wholeTraceIds.remove(trace.traceId()));

@@ -8,6 +8,7 @@ import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.witness.KeyTemplate;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -15,6 +16,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -29,6 +32,7 @@ import java.util.stream.Collectors;
  */
 public final class ExampleRepair {
   private static final int COPY_COUNT = 2;
+  private static final int MAX_TRACES_PER_REQUEST = 64;
 
   /** With a stable map, a round runs at every this many calls. */
   private static final int CALLS_PER_IDLE_ROUND = 240;
@@ -153,22 +157,34 @@ public final class ExampleRepair {
 
   /** Returns false if a holder has replaced an example since it listed it. */
   private boolean copyExamples(List<List<Copy>> sites) throws IOException {
-    record Source(Member holder, long traceId) {}
-    Map<Source, List<Example>> examplesBySource = new LinkedHashMap<>();
+    Map<Member, Map<Long, List<Example>>> examplesByHolder = new LinkedHashMap<>();
     for (List<Copy> copies : sites) {
       Copy copy = copies.get(0);
-      examplesBySource
-          .computeIfAbsent(
-              new Source(copy.holder, copy.example.traceId()), key -> new ArrayList<>())
+      examplesByHolder
+          .computeIfAbsent(copy.holder, key -> new LinkedHashMap<>())
+          .computeIfAbsent(copy.example.traceId(), key -> new ArrayList<>())
           .add(copy.example);
     }
     boolean complete = true;
-    for (Map.Entry<Source, List<Example>> entry : examplesBySource.entrySet()) {
-      List<Trace> traces = holders.apply(entry.getKey().holder).readTraces(entry.getKey().traceId);
-      if (traces.isEmpty()) {
-        complete = false;
-      } else {
-        local.storeCopy(entry.getValue(), traces);
+    for (Map.Entry<Member, Map<Long, List<Example>>> entry : examplesByHolder.entrySet()) {
+      complete &= copyTraces(holders.apply(entry.getKey()), entry.getValue());
+    }
+    return complete;
+  }
+
+  private boolean copyTraces(ExampleHolder holder, Map<Long, List<Example>> examplesByTrace)
+      throws IOException {
+    boolean complete = true;
+    Queue<Long> traceIds = new ArrayDeque<>(examplesByTrace.keySet());
+    while (!traceIds.isEmpty()) {
+      for (List<Trace> traces :
+          holder.readTraceBatch(traceIds.stream().limit(MAX_TRACES_PER_REQUEST).toList())) {
+        List<Example> examples = Objects.requireNonNull(examplesByTrace.get(traceIds.remove()));
+        if (traces.isEmpty()) {
+          complete = false;
+        } else {
+          local.storeCopy(examples, traces);
+        }
       }
     }
     return complete;

@@ -50,6 +50,7 @@ public final class ExampleService implements ExampleHolder {
   private static final int MAX_TRACES_PER_FETCH = 16;
   private static final int MAX_RECENT_TRACE_COUNT = 128;
   private static final long MAX_RECENT_TRACE_BYTES = 32 << 20;
+  private static final long MAX_BATCH_BYTES = 1 << 20;
   private static final long FETCH_INTERVAL_MICROS = 250_000;
   private static final long SAME_KEY_TIMEOUT_MILLIS = 500;
 
@@ -139,6 +140,18 @@ public final class ExampleService implements ExampleHolder {
       }
     }
     return store.readTraces(traceId);
+  }
+
+  @Override
+  public List<List<Trace>> readTraceBatch(List<Long> traceIds) throws IOException {
+    List<List<Trace>> batch = new ArrayList<>();
+    for (long byteCount = 0; byteCount < MAX_BATCH_BYTES && batch.size() < traceIds.size(); ) {
+      List<Trace> traces = readTraces(traceIds.get(batch.size()));
+      batch.add(traces);
+      byteCount +=
+          traces.stream().mapToLong(trace -> LookupResult.countBytes(trace.events())).sum();
+    }
+    return batch;
   }
 
   @Override

@@ -49,6 +49,7 @@ import java.util.function.BooleanSupplier;
 public final class CollectorNode {
   private static final long TICK_MICROS = 100_000;
   private static final long MAINTENANCE_MICROS = 1_000_000;
+  private static final long MAX_APPEND_MICROS = 15_000_000;
 
   /** A peer that has just accepted a copy reports its own repair only with its next progress. */
   private static final long DRAIN_CONFIRMATION_MICROS = 500_000;
@@ -80,6 +81,7 @@ public final class CollectorNode {
   private long recoveredMicros = Long.MAX_VALUE;
 
   private volatile boolean ready;
+  private volatile boolean diskHung;
   private long undrainedMicros;
   private volatile ClusterMap publishedMap = ClusterMap.EMPTY;
   private volatile BooleanSupplier examplesDrained = () -> true;
@@ -162,6 +164,11 @@ public final class CollectorNode {
   /** Whether every batch has had all its copies since this collector joined. Thread-safe. */
   public boolean isReady() {
     return ready;
+  }
+
+  /** Whether an append to the log has lasted over {@link #MAX_APPEND_MICROS}. Thread-safe. */
+  public boolean isDiskHung() {
+    return diskHung;
   }
 
   public Ingestor getIngestor() {
@@ -250,6 +257,7 @@ public final class CollectorNode {
     probation.sendProbes(log.getWrittenBytes());
     controller.sendHeartbeatIfDue();
     replicator.advanceCopies();
+    diskHung = log.measureWaitMicros() > MAX_APPEND_MICROS;
     if (!ready
         && peers.isSelfMember()
         && (settings.copyCount() == 1

@@ -15,6 +15,7 @@ import io.raceproof.protocol.batch.EmitterLedger;
 import io.raceproof.protocol.batch.Seal;
 import io.raceproof.protocol.clock.Label;
 import io.raceproof.protocol.cluster.ClusterMap;
+import io.raceproof.protocol.cluster.ExampleHolder;
 import io.raceproof.protocol.cluster.Member;
 import io.raceproof.protocol.cluster.Role;
 import io.raceproof.protocol.codec.Bytes;
@@ -38,6 +39,7 @@ import io.raceproof.protocol.http.HttpBody;
 import io.raceproof.protocol.http.RecordedRequest;
 import java.io.File;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -51,6 +53,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -236,20 +239,10 @@ class ExampleServiceTest {
   void drainAndReadinessWaitForTwoCopiesOfEachExample(@TempDir Path peerDirectory)
       throws IOException {
     Trace page = startRequest("/balance").read("balance:1").store();
-    List<Member> members =
-        Stream.of("a", "b", "c")
-            .map(id -> new Member(id, id.charAt(0), Set.of(Role.COLLECTOR), id, id, id))
-            .toList();
+    List<Member> members = createMembers("a", "b", "c");
     Map<Member, ExampleService> services = new HashMap<>(Map.of(members.get(0), service));
     for (Member member : members.subList(1, 3)) {
-      services.put(
-          member,
-          new ExampleService(
-              peerDirectory.resolve(member.id()),
-              scheduler,
-              scheduler,
-              (keys, onResult) -> {},
-              keyHash -> List.of()));
+      services.put(member, createPeerService(peerDirectory.resolve(member.id())));
     }
     ClusterMap map = ClusterMap.EMPTY.rebalancePartitions(members, Set.of("a"));
     List<ExampleRepair> repairs =
@@ -268,6 +261,46 @@ class ExampleServiceTest {
     }
     repairs.get(0).runRoundIfDue();
     assertThat(repairs.get(0).isDrained()).isTrue();
+  }
+
+  @Test
+  void emptyDiskNeedsNoRoundTripPerExample(@TempDir Path emptyDirectory) throws IOException {
+    for (int index = 0; index < 70; index++) {
+      startRequest("/page" + index).read("balance:1").store();
+    }
+    List<Member> members = createMembers("a", "b");
+    ClusterMap map = ClusterMap.EMPTY.rebalancePartitions(members, Set.of());
+    ExampleService empty = createPeerService(emptyDirectory);
+    AtomicInteger requestCount = new AtomicInteger();
+    var holder =
+        (ExampleHolder)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {ExampleHolder.class},
+                (proxy, method, arguments) -> {
+                  requestCount.incrementAndGet();
+                  return method.invoke(service, arguments);
+                });
+
+    new ExampleRepair(members.get(1), empty, () -> map, member -> holder).runRoundIfDue();
+
+    assertThat(empty.listStoredExamples()).hasSize(70);
+    for (var example : empty.listStoredExamples()) {
+      assertThat(empty.readTraces(example.traceId()))
+          .isEqualTo(service.readTraces(example.traceId()));
+    }
+    assertThat(requestCount).hasValue(3);
+  }
+
+  private static List<Member> createMembers(String... ids) {
+    return Stream.of(ids)
+        .map(id -> new Member(id, id.charAt(0), Set.of(Role.COLLECTOR), id, id, id))
+        .toList();
+  }
+
+  private ExampleService createPeerService(Path peerDirectory) throws IOException {
+    return new ExampleService(
+        peerDirectory, scheduler, scheduler, (keys, onResult) -> {}, keyHash -> List.of());
   }
 
   private List<Trace> findTraces(String key) throws IOException {

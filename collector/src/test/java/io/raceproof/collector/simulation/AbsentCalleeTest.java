@@ -1,7 +1,5 @@
 package io.raceproof.collector.simulation;
 
-import io.raceproof.protocol.event.MessageLink;
-import java.util.function.ObjLongConsumer;
 import static io.raceproof.collector.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +7,7 @@ import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.MessageLink;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Trace;
@@ -17,6 +16,7 @@ import io.raceproof.protocol.http.RecordedResponse;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.MissingEvidence;
 import java.util.List;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -88,10 +88,7 @@ class AbsentCalleeTest {
   @ParameterizedTest
   @EnumSource(mode = EnumSource.Mode.MATCH_ALL, names = "THIRD_PARTY.*")
   void thirdPartyReplyNeedsNoUnrelatedEmitter(Reply reply) {
-    assertThat(runRace(reply, 60))
-        .isNotEmpty()
-        .flatMap(Candidate::missingEvidence)
-        .isEmpty();
+    assertThat(runRace(reply, 60)).isNotEmpty().flatMap(Candidate::missingEvidence).isEmpty();
   }
 
   @Test
@@ -121,7 +118,8 @@ class AbsentCalleeTest {
     return runRace((trace, callMicros) -> emitCall(trace, callMicros, reply), calleeDelaySeconds);
   }
 
-  private List<Candidate> runRace(ObjLongConsumer<TraceBuilder> secondStep, int calleeDelaySeconds) {
+  private List<Candidate> runRace(
+      ObjLongConsumer<TraceBuilder> secondStep, int calleeDelaySeconds) {
     callee.setDisconnected(true);
     cluster.queue.scheduleTask(calleeDelaySeconds * SECOND, () -> callee.setDisconnected(false));
     long startMicros = caller.readMicros();
@@ -141,23 +139,33 @@ class AbsentCalleeTest {
   }
 
   private void emitCall(TraceBuilder trace, long callMicros, Reply reply) {
-      if (!reply.isThirdParty()) {
-        callee.emitEvent(
-            trace.createMessage(EventKind.ENTRY, Workload.endStep(callee, callMicros, 2, 0)));
-      }
-      caller.emitEvent(
-          trace
-              .createMessage(EventKind.CALL, Workload.endStep(caller, callMicros, 2))
-              .withOperation(createCall(reply)));
+    if (!reply.isThirdParty()) {
+      callee.emitEvent(
+          trace.createMessage(EventKind.ENTRY, Workload.endStep(callee, callMicros, 2, 0)));
+    }
+    caller.emitEvent(
+        trace
+            .createMessage(EventKind.CALL, Workload.endStep(caller, callMicros, 2))
+            .withOperation(createCall(reply)));
   }
 
   private void emitMessage(TraceBuilder trace, long publishMicros) {
     List<MessageLink> links = List.of(new MessageLink(100 + trace.traceId(), 0));
     caller.emitEvent(
-        trace.createEvent(EventKind.COMMAND, Workload.endStep(caller, publishMicros, 2), Bytes.EMPTY, List.of(), links));
+        trace.createEvent(
+            EventKind.COMMAND,
+            Workload.endStep(caller, publishMicros, 2),
+            Bytes.EMPTY,
+            List.of(),
+            links));
     callee.emitEvent(
         new TraceBuilder(10 + trace.traceId(), publishMicros, "payments")
-            .createEvent(EventKind.ENTRY, Workload.endStep(callee, publishMicros, 0), Bytes.EMPTY, List.of(), links));
+            .createEvent(
+                EventKind.ENTRY,
+                Workload.endStep(callee, publishMicros, 0),
+                Bytes.EMPTY,
+                List.of(),
+                links));
   }
 
   private void emitAccess(TraceBuilder trace, int step, AccessType type) {
@@ -176,7 +184,8 @@ class AbsentCalleeTest {
       case PROXY_TIMEOUT -> createRepliedCall(504, empty, Bytes.EMPTY);
       case THIRD_PARTY_ERROR -> createRepliedCall(503, empty, Operation.THIRD_PARTY_HINT);
       case THIRD_PARTY_TIMEOUT ->
-          createCall(Reply.TIMEOUT).withContent(Bytes.EMPTY, Bytes.EMPTY, Operation.THIRD_PARTY_HINT);
+          createCall(Reply.TIMEOUT)
+              .withContent(Bytes.EMPTY, Bytes.EMPTY, Operation.THIRD_PARTY_HINT);
       case THIRD_PARTY -> createRepliedCall(200, empty, Bytes.EMPTY);
     };
   }

@@ -13,6 +13,7 @@ import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.ValueSummary;
 import io.raceproof.protocol.status.EmitterStatus;
+import io.raceproof.testsupport.KnownBug;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
@@ -44,6 +45,22 @@ class StoredDataTest {
     cluster.collectors.forEach(collector -> collector.getDisk().setFull(false));
     queue.runFor(20 * SECOND);
     assertThat(restarted.node.isReady()).isTrue();
+  }
+
+  @Test
+  void collectorNoticesThatItsDiskHangs() {
+    queue.runFor(5 * SECOND);
+    SimulatedCollector hung = cluster.collectors.get(0);
+    hung.diskDelayMicros = 30 * SECOND;
+    queue.runFor(SECOND);
+    hung.diskDelayMicros = 0;
+    queue.runFor(19 * SECOND);
+    assertThat(cluster.collectors)
+        .filteredOn(collector -> collector.node.isDiskHung())
+        .containsExactly(hung);
+
+    queue.runFor(80 * SECOND);
+    assertThat(hung.node.isDiskHung()).isFalse();
   }
 
   @ParameterizedTest
@@ -164,6 +181,22 @@ class StoredDataTest {
     queue.runFor(2 * SECOND);
 
     assertThat(cluster.controller.findRosterEntry(added.origin.emitterId())).isPresent();
+  }
+
+  @Test
+  @KnownBug("restored-counts")
+  void analyzedEventsAreNotPendingAfterTheControllersAreRestored() throws IOException {
+    byte[] backup = cluster.controller.createBackup();
+    simulation.workload.startRace();
+    queue.runFor(200 * SECOND);
+    long pendingCount = cluster.controller.getStatus().events().pending();
+
+    cluster.collectors.forEach(SimulatedCollector::losePower);
+    cluster.controller.restoreBackup(backup);
+    cluster.collectors.forEach(SimulatedCollector::startProcess);
+    queue.runFor(30 * SECOND);
+
+    assertThat(cluster.controller.getStatus().events().pending()).isEqualTo(pendingCount);
   }
 
   @Test

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -45,21 +46,35 @@ public final class BlobDirectory implements BlobStore {
 
   @Override
   public BlobId storeBlob(byte[] content) throws IOException {
-    BlobId id = BlobId.of(content);
-    Path temporary = Files.createTempFile(directory, "", ".tmp");
+    return storeBlobs(List.of(content)).get(0);
+  }
+
+  /** Stores {@code contents} with one fsync of the directory, and returns their ids. */
+  List<BlobId> storeBlobs(List<byte[]> contents) throws IOException {
+    Map<Path, BlobId> idsByTemporaryFile = new LinkedHashMap<>();
     try {
-      Files.write(temporary, content);
-      Directories.forcePath(temporary);
-      synchronized (this) {
-        Files.move(temporary, getPath(id), StandardCopyOption.ATOMIC_MOVE);
-        unreferencedScanCounts.put(id, 0);
-        verifiedIds.add(id);
+      for (byte[] content : contents) {
+        Path temporary = Files.createTempFile(directory, "", ".tmp");
+        idsByTemporaryFile.put(temporary, BlobId.of(content));
+        Files.write(temporary, content);
+        Directories.forcePath(temporary);
+      }
+      for (Map.Entry<Path, BlobId> entry : idsByTemporaryFile.entrySet()) {
+        installFile(entry.getKey(), entry.getValue());
       }
     } finally {
-      Files.deleteIfExists(temporary);
+      for (Path temporary : idsByTemporaryFile.keySet()) {
+        Files.deleteIfExists(temporary);
+      }
     }
     Directories.forcePath(directory);
-    return id;
+    return List.copyOf(idsByTemporaryFile.values());
+  }
+
+  private synchronized void installFile(Path temporary, BlobId id) throws IOException {
+    Files.move(temporary, getPath(id), StandardCopyOption.ATOMIC_MOVE);
+    unreferencedScanCounts.put(id, 0);
+    verifiedIds.add(id);
   }
 
   /**

@@ -98,9 +98,10 @@ final class BlobRepair {
   }
 
   /** Throws only if the local disk cannot store a fetched blob. */
-  Result repairBlobs(Collection<BlobId> ids, List<Voter> peers) throws IOException {
+  Result repairBlobs(Collection<BlobId> referencedIds, List<Voter> peers) throws IOException {
     abandonedVoters.removeIf(voter -> !peers.contains(voter) || isReachable(voter));
-    listUnverified(ids).forEach(this::verifyBlob);
+    List<BlobId> ids = listUnverified(referencedIds);
+    ids.forEach(this::verifyBlob);
     Set<BlobId> unresolvedIds = new HashSet<>();
     Map<String, String> failures = new TreeMap<>();
     for (Voter peer : peers) {
@@ -145,6 +146,7 @@ final class BlobRepair {
       } catch (IOException e) {
         return Optional.of(e.toString());
       }
+      fetchBatches(peer, storedIds);
       for (BlobId id : chunk) {
         if (!storedIds.contains(id)) {
           absentIds.add(id);
@@ -164,6 +166,21 @@ final class BlobRepair {
       }
     }
     return failure;
+  }
+
+  /** Omits large blobs, and stops if {@code peer} fails or is of a release without batches. */
+  private void fetchBatches(Voter peer, Set<BlobId> ids) throws IOException {
+    for (List<BlobId> batch : BlobBatches.splitBySize(listUnverified(ids))) {
+      if (batch.size() > 1) {
+        byte[] reply;
+        try {
+          reply = client.callVoter(peer, PeerMethod.READ_BLOBS, Json.encodeValue(batch));
+        } catch (IOException e) {
+          return;
+        }
+        local.storeBlobs(BlobBatches.decodeContents(reply));
+      }
+    }
   }
 
   private boolean isReachable(Voter voter) {

@@ -174,6 +174,8 @@ public final class ReplicatedBlobStore implements BlobStore, AutoCloseable {
     return switch (method) {
       case STORE_BLOB -> Json.encodeValue(local.storeBlob(request));
       case READ_BLOB -> local.readBlob(Json.decodeValue(request, BlobId.class));
+      case READ_BLOBS ->
+          BlobBatches.encodeContents(local, List.of(Json.decodeValue(request, BlobId[].class)));
       case SELECT_STORED_BLOBS -> filterIds(request, local::containsBlob);
       case SELECT_UNREFERENCED_BLOBS -> {
         group.awaitReadIndex();
@@ -271,7 +273,10 @@ public final class ReplicatedBlobStore implements BlobStore, AutoCloseable {
   }
 
   private byte[] callVoter(Voter voter, PeerMethod method, byte[] request) throws IOException {
-    boolean transfer = method == PeerMethod.REPAIR_BLOBS || method == PeerMethod.READ_BLOB;
+    boolean transfer =
+        method == PeerMethod.REPAIR_BLOBS
+            || method == PeerMethod.READ_BLOB
+            || method == PeerMethod.READ_BLOBS;
     return voter.id().equals(group.getStatus().id())
         ? handleRequest(method, request)
         : transport.sendRequest(

@@ -9,7 +9,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.stream.Collectors;
 
-/** One alert for an invalid configuration, and one for each cause of unwatched services. */
+/** Alerts for an invalid configuration, failing disks, and each cause of unwatched services. */
 final class CoverageAlerts {
   private static final int MAX_NAME_COUNT = 5;
 
@@ -27,6 +27,13 @@ final class CoverageAlerts {
           "The configuration is invalid on %s, so the previous one still applies; `raceproof doctor --config FILE` names the error."
               .formatted(joinNames(nodeIds)));
     }
+    reports.stream()
+        .filter(NodeReport::diskFailing)
+        .map(
+            report ->
+                "Writes to the disk of %s fail or hang; repair it before you stop another node."
+                    .formatted(report.member().id()))
+        .forEach(alerts::add);
     // Silence and sampling have the emitters' and the nodes' alerts.
     for (Cause cause : EnumSet.complementOf(EnumSet.of(Cause.SILENT, Cause.SAMPLING))) {
       List<String> names =

@@ -1,6 +1,7 @@
 package io.raceproof.controller.raft;
 
 import io.raceproof.protocol.io.PrivateFiles;
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -22,10 +23,15 @@ final class DiskMonitor {
   /** The timeout of a commit. A slower voter cannot stand in for one that an operator stops. */
   static final Duration MAX_READY_SYNC_TIME = Duration.ofSeconds(5);
 
+  private static final long MIN_FREE_BYTES = 1 << 20;
+
   private final LongSupplier nanoClock;
 
   /** Null between probes. */
   private volatile @Nullable Long probeStartNanos;
+
+  /** Null unless the last probe failed. */
+  private volatile @Nullable String probeFailure;
 
   interface DiskWrite {
     void writeAndSync() throws IOException;
@@ -35,12 +41,20 @@ final class DiskMonitor {
     this.nanoClock = nanoClock;
   }
 
+  /** Like a blob, and unlike an entry of the preallocated log, the probe needs a new block. */
   static void writeProbeFile(Path directory) throws IOException {
     try (FileChannel channel =
         PrivateFiles.openChannel(
-            directory.resolve("disk-probe"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            directory.resolve("disk-probe"),
+            StandardOpenOption.CREATE,
+            StandardOpenOption.WRITE,
+            StandardOpenOption.TRUNCATE_EXISTING)) {
       channel.write(ByteBuffer.allocate(1), 0);
       channel.force(false);
+    }
+    File file = directory.toFile();
+    if (file.getTotalSpace() > 0 && file.getUsableSpace() < MIN_FREE_BYTES) {
+      throw new IOException("fewer than " + MIN_FREE_BYTES + " bytes are free");
     }
   }
 
@@ -48,6 +62,10 @@ final class DiskMonitor {
     probeStartNanos = nanoClock.getAsLong();
     try {
       write.writeAndSync();
+      probeFailure = null;
+    } catch (IOException e) {
+      probeFailure = "a write to this controller's disk failed: " + e.getMessage();
+      throw e;
     } finally {
       probeStartNanos = null;
     }
@@ -65,7 +83,7 @@ final class DiskMonitor {
   }
 
   Optional<String> findReadinessProblem() {
-    return findSlowSync(MAX_READY_SYNC_TIME);
+    return findSlowSync(MAX_READY_SYNC_TIME).or(() -> Optional.ofNullable(probeFailure));
   }
 
   private Optional<String> findSlowSync(Duration limit) {

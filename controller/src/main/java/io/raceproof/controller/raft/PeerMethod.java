@@ -14,7 +14,8 @@ public enum PeerMethod {
   READ_BLOB,
   SELECT_STORED_BLOBS,
   SELECT_UNREFERENCED_BLOBS,
-  REPAIR_BLOBS;
+  REPAIR_BLOBS,
+  READ_BLOBS;
 
   public boolean isBlobMethod() {
     return compareTo(STORE_BLOB) >= 0;

@@ -123,7 +123,11 @@ public final class RaftNode implements Consensus, Closeable {
 
   /** Returns why this node cannot count toward a majority, apart from its recovery. */
   public Optional<String> findVotingProblem() {
-    return diskMonitor.findReadinessProblem().or(this::findForeignGroup);
+    return findDiskProblem().or(this::findForeignGroup);
+  }
+
+  public Optional<String> findDiskProblem() {
+    return diskMonitor.findReadinessProblem();
   }
 
   private Optional<String> findForeignGroup() {

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -32,6 +33,8 @@ class ReplicatedBlobStoreTest {
 
   private final Map<String, Replica> replicas = new ConcurrentHashMap<>();
   private final CountDownLatch testEnded = new CountDownLatch(1);
+  private final AtomicInteger requestCount = new AtomicInteger();
+  private volatile boolean batchesSupported = true;
   private volatile String stalledId = "";
   @TempDir private Path directory;
 
@@ -267,6 +270,38 @@ class ReplicatedBlobStoreTest {
     assertThat(getFile("b")).hasBinaryContent(CONTENT);
   }
 
+  @Test
+  void emptyDiskNeedsNoRoundTripPerBlob() throws IOException {
+    recoverEmptyDisk();
+    assertThat(requestCount).hasValueLessThan(20);
+  }
+
+  @Test
+  void emptyDiskRecoversFromAReleaseWithoutBatches() throws IOException {
+    batchesSupported = false;
+    recoverEmptyDisk();
+  }
+
+  /** The first peer has a large blob, many small ones and a corrupt one. */
+  private void recoverEmptyDisk() throws IOException {
+    Replica leader = new Replica("a");
+    Replica follower = new Replica("b");
+    for (int index = 0; index < 300; index++) {
+      follower.references.add(leader.local.storeBlob(new byte[index]));
+    }
+    follower.references.add(leader.local.storeBlob(new byte[BlobBatches.MAX_BATCH_BYTES + 1]));
+    follower.references.add(leader.local.storeBlob(CONTENT));
+    corruptFile("a");
+    new Replica("c").local.storeBlob(CONTENT);
+
+    follower.runScans(1);
+
+    assertThat(follower.store.isRecovered()).isTrue();
+    for (BlobId id : follower.references) {
+      assertThat(follower.local.readBlob(id)).hasSize(id.byteCount());
+    }
+  }
+
   private Path getFile(String voterId) {
     return directory.resolve(voterId).resolve(ID.sha256() + "-" + ID.byteCount());
   }
@@ -276,6 +311,10 @@ class ReplicatedBlobStoreTest {
   }
 
   private byte[] sendRequest(String address, PeerMethod method, byte[] request) throws IOException {
+    requestCount.incrementAndGet();
+    if (method == PeerMethod.READ_BLOBS && !batchesSupported) {
+      throw new IOException(address + " rejected " + method);
+    }
     if (address.equals(stalledId)) {
       try {
         testEnded.await();

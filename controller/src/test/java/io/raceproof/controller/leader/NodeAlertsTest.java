@@ -3,11 +3,14 @@ package io.raceproof.controller.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.cluster.CollectorStatus;
+import io.raceproof.protocol.cluster.Member;
+import io.raceproof.protocol.cluster.NodeReport;
 import io.raceproof.protocol.cluster.Role;
 import io.raceproof.protocol.status.NodeStatus;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -45,5 +48,17 @@ class NodeAlertsTest {
         .asString()
         .startsWith(expectedStart)
         .contains("20 s behind");
+  }
+
+  @Test
+  void failingDiskRaisesAnAlert() {
+    Member member = new Member("c1", 1, Set.of(Role.CONTROLLER), "c1", "http://c1", "");
+    var report =
+        new NodeReport(member, 1, null, /* configurationInvalid= */ false, /* diskFailing= */ true);
+
+    assertThat(CoverageAlerts.listAlerts(List.of(report), List.of()))
+        .singleElement()
+        .asString()
+        .contains("disk of c1");
   }
 }

@@ -100,7 +100,8 @@ final class TestLeader implements Consensus {
                     2,
                     Map.of(Samples.SERVICE, buildFingerprint),
                     settingsFingerprint),
-                /* configurationInvalid= */ false));
+                /* configurationInvalid= */ false,
+                /* diskFailing= */ false));
   }
 
   OfferDecision offerWitness(Witness witness) throws IOException {

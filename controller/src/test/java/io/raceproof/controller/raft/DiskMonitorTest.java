@@ -38,6 +38,21 @@ class DiskMonitorTest {
     assertThat(monitor.findReadinessProblem()).isEmpty();
   }
 
+  @Test
+  void voterIsNotReadyWhileWritesFail() throws IOException {
+    assertThatIOException()
+        .isThrownBy(
+            () ->
+                monitor.probeDisk(
+                    () -> {
+                      throw new IOException("No space left on device");
+                    }));
+    assertThat(monitor.findReadinessProblem()).get().asString().contains("No space left");
+
+    monitor.probeDisk(() -> {});
+    assertThat(monitor.findReadinessProblem()).isEmpty();
+  }
+
   private byte[] sendRequest() throws IOException {
     return monitor
         .guardTransport((address, method, request, timeout) -> request)

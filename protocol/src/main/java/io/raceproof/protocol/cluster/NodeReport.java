@@ -8,9 +8,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sandbox null without the sandbox role
  * @param configurationInvalid whether the node's last reload of its configuration failed
+ * @param diskFailing whether writes to the node's disk fail or hang
  */
 public record NodeReport(
-    Member member, long pid, @Nullable Sandbox sandbox, boolean configurationInvalid) {
+    Member member,
+    long pid,
+    @Nullable Sandbox sandbox,
+    boolean configurationInvalid,
+    boolean diskFailing) {
   /**
    * The state of a sandbox worker.
    *

@@ -152,6 +152,9 @@ public final class OutputRedactor {
 
   private <T extends Record> T replaceSecrets(
       T record, Class<T> type, SecretRewriter.Replacer replacer) {
+    if (secrets.isEmpty()) {
+      return record;
+    }
     Set<String> found = findSecrets(secrets, rewriter -> rewriter.rewriteRecord(record, type));
     List<String> unsearched = found.stream().filter(searchedSecrets::add).toList();
     if (!unsearched.isEmpty()) {

@@ -43,6 +43,10 @@ final class SecretIndex {
     }
   }
 
+  boolean isEmpty() {
+    return secrets.isEmpty();
+  }
+
   /** Returns the secrets that start at {@code index} of {@code text}, longest first. */
   List<String> listMatches(String text, int index) {
     SortedSet<Integer> lengths =

@@ -2,6 +2,7 @@ package io.raceproof.server.api;
 
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
+import io.raceproof.collector.Collector;
 import io.raceproof.controller.Controller;
 import io.raceproof.controller.raft.PeerMethod;
 import io.raceproof.protocol.cluster.ExampleHolder;
@@ -80,6 +81,15 @@ final class NodeRoutes {
         context -> ApiServer.sendJson(context, getExamples().listStoredExamples()),
         Permission.PEER);
     routes.post(
+        ExampleClient.TRACE_BATCH_PATH,
+        context ->
+            ApiServer.sendJson(
+                context,
+                getExamples()
+                    .readTraceBatch(
+                        List.of(Json.decodeValue(context.bodyAsBytes(), Long[].class)))),
+        Permission.PEER);
+    routes.post(
         ExampleClient.TRACES_PATH,
         context ->
             ApiServer.sendJson(
@@ -117,6 +127,9 @@ final class NodeRoutes {
         controller == null ? Optional.empty() : controller.findRecoveryProblem();
     if (problem.isPresent()) {
       throw new IOException("this controller has not caught up with the others: " + problem.get());
+    }
+    if (backend.collector().get().filter(Collector::isDiskHung).isPresent()) {
+      throw new IOException("a write to this collector's disk hangs");
     }
     if (backend.collector().get().filter(collector -> !collector.isReady()).isPresent()) {
       throw new IOException(

@@ -3,8 +3,11 @@ package io.raceproof.server.cli;
 import io.raceproof.protocol.status.NodeStatus;
 import io.raceproof.server.rpc.Polling;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.NoSuchElementException;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -18,6 +21,8 @@ final class NodesCommand {
 
   /** A change of the voters copies and verifies every blob. A repeated command resumes the copy. */
   private static final Duration COPY_TIMEOUT = Duration.ofMinutes(10);
+
+  private static final long STATUS_INTERVAL_MILLIS = 500;
 
   @Command(
       name = "drain",
@@ -34,14 +39,15 @@ final class NodesCommand {
       throws IOException {
     api.sendRequest("POST", getPath(id) + "/drain", null);
     Terminal.printProgress("draining " + id);
+    AtomicReference<String> problem = new AtomicReference<>();
     if (!Polling.waitUntil(
         Duration.ofSeconds(timeoutSeconds),
-        () ->
-            api.fetchStatus()
-                .findNode(id)
-                .filter(node -> node.state() == NodeStatus.State.DRAINED)
-                .isPresent())) {
-      throw new IOException(id + " is still draining after " + timeoutSeconds + " s");
+        () -> {
+          Polling.sleepMillis(STATUS_INTERVAL_MILLIS);
+          problem.set(findDrainProblem(id, api).orElse(null));
+          return problem.get() == null;
+        })) {
+      throw new IOException(problem.get() + " after " + timeoutSeconds + " s");
     }
     Terminal.printText(id + " is drained and can be stopped.");
   }
@@ -102,6 +108,23 @@ final class NodesCommand {
       api.sendRequest("POST", "controller/override-recovery", null);
     }
     Terminal.printBytes(api.fetchResource("controller"));
+  }
+
+  /** The drain continues through an election, so a failed request does not end the wait. */
+  private static Optional<String> findDrainProblem(String id, ApiOptions api)
+      throws InterruptedIOException {
+    try {
+      return api.fetchStatus()
+              .findNode(id)
+              .filter(node -> node.state() == NodeStatus.State.DRAINED)
+              .isPresent()
+          ? Optional.empty()
+          : Optional.of(id + " is still draining");
+    } catch (InterruptedIOException e) {
+      throw e;
+    } catch (IOException e) {
+      return Optional.of(e.getMessage() + "; the state of " + id + " is unknown");
+    }
   }
 
   private static String getPath(String id) {

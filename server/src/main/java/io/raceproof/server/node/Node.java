@@ -123,7 +123,10 @@ public final class Node implements AutoCloseable {
       startSandboxWorker(client, control, options.sandbox(), reporter);
     }
     components.push(
-        PeriodicTask.start("node-report", NodeReporter.REPORT_INTERVAL, reporter::sendReport));
+        PeriodicTask.start(
+            "node-report",
+            NodeReporter.REPORT_INTERVAL,
+            () -> reporter.sendReport(isDiskFailing(controller))));
     components.push(
         PeriodicTask.start(
             "controller-discovery", DISCOVERY_INTERVAL, control::refreshControllers));
@@ -221,6 +224,12 @@ public final class Node implements AutoCloseable {
                 cursor.set(
                     readers.reportReaderSites(
                         options.member().id(), started.getExamples().listSites(cursor.get())))));
+  }
+
+  private boolean isDiskFailing(@Nullable Controller controller) {
+    Collector running = collector;
+    return (running != null && running.isDiskHung())
+        || (controller != null && controller.getRaftNode().findDiskProblem().isPresent());
   }
 
   private boolean isCollectorReady() {

@@ -47,7 +47,7 @@ final class NodeReporter {
     fingerprints = builds.computeFingerprints(configuration.getConfiguration().services());
   }
 
-  void sendReport() throws IOException {
+  void sendReport(boolean diskFailing) throws IOException {
     SandboxOptions sandbox = options.sandbox();
     registry.reportNode(
         new NodeReport(
@@ -60,7 +60,8 @@ final class NodeReporter {
                     sandbox.slotCount(),
                     fingerprints,
                     settingsFingerprint),
-            !configuration.isValid()));
+            !configuration.isValid(),
+            diskFailing));
     readyUntilNanos = System.nanoTime() + READINESS_TIMEOUT.toNanos();
   }
 }

@@ -68,7 +68,8 @@ final class SilenceAnnouncer {
       String text =
           WebhookSender.escapeText(String.join("\n", SilentEmitters.describeEmitters(due)));
       try {
-        sender.postPayload(webhook, formatDeliveryId(due), new Payload(text + "\n" + url, url, due));
+        sender.postPayload(
+            webhook, formatDeliveryId(due), new Payload(text + "\n" + url, url, due));
       } finally {
         // A post that times out lasts a whole interval, and reports share this thread.
         nextCheckAt = clock.instant().plus(CHECK_INTERVAL);

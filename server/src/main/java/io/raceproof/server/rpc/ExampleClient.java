@@ -8,12 +8,14 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.stream.Stream;
 
 /** The examples of the collector at {@code url}. Thread-safe. */
 public record ExampleClient(NodeClient client, String url) implements ExampleHolder {
   public static final String STORED_PATH = "/internal/examples/stored";
   public static final String EXAMPLES_PATH = "/internal/examples";
   public static final String TRACES_PATH = EXAMPLES_PATH + "/traces";
+  public static final String TRACE_BATCH_PATH = EXAMPLES_PATH + "/trace-batch";
 
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
@@ -27,17 +29,35 @@ public record ExampleClient(NodeClient client, String url) implements ExampleHol
     return List.of(sendRequest(TRACES_PATH, traceId, Trace[].class));
   }
 
+  @Override
+  public List<List<Trace>> readTraceBatch(List<Long> traceIds) throws IOException {
+    try {
+      return Stream.of(sendRequest(TRACE_BATCH_PATH, traceIds, Trace[][].class))
+          .map(List::of)
+          .toList();
+    } catch (IOException e) {
+      if (isUnknownRoute(e)) {
+        return List.of(readTraces(traceIds.get(0)));
+      }
+      throw e;
+    }
+  }
+
   /** A collector of a release without this request holds no example that could be copied. */
   @Override
   public List<Example> listStoredExamples() throws IOException {
     try {
       return List.of(sendRequest(STORED_PATH, List.of(), Example[].class));
     } catch (IOException e) {
-      if (e.getCause() instanceof NoSuchElementException) {
+      if (isUnknownRoute(e)) {
         return List.of();
       }
       throw e;
     }
+  }
+
+  private static boolean isUnknownRoute(IOException failure) {
+    return failure.getCause() instanceof NoSuchElementException;
   }
 
   private <T> T sendRequest(String path, Object body, Class<T> replyType) throws IOException {

@@ -55,6 +55,34 @@ class ApiOptionsTest {
     }
   }
 
+  @Test
+  void drainOutlastsAnElection() throws IOException {
+    AtomicBoolean electing = new AtomicBoolean(true);
+    HttpHandler handler =
+        exchange -> {
+          String body = "title: Raceproof";
+          int status = 200;
+          if (exchange.getRequestURI().getPath().endsWith("/status")) {
+            status = electing.getAndSet(false) ? 503 : 200;
+            body =
+                status == 503
+                    ? "{\"error\": \"the controllers have no leader\"}"
+                    : "{\"nodes\": [{\"id\": \"c3\", \"state\": \"drained\"}]}";
+          }
+          exchange.sendResponseHeaders(status, 0);
+          exchange.getResponseBody().write(body.getBytes(UTF_8));
+        };
+    try (StubServer node = new StubServer(handler)) {
+      ApiOptions api = new ApiOptions();
+      api.addresses = List.of(node.url);
+
+      assertThatNoException().isThrownBy(() -> new NodesCommand().drainNode("c3", 60, api));
+      electing.set(true);
+      assertThatThrownBy(() -> new NodesCommand().drainNode("c3", 0, api))
+          .hasMessageContaining("no leader");
+    }
+  }
+
   private static StubServer createNode(int status, String body) throws IOException {
     return new StubServer(
         exchange -> {
