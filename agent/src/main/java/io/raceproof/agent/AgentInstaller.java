@@ -9,6 +9,7 @@ import io.raceproof.agent.redact.Redactor;
 import io.raceproof.agent.replay.ReplayBackend;
 import io.raceproof.agent.site.CodeOwner;
 import io.raceproof.agent.site.SiteCapture;
+import io.raceproof.agent.util.JdkInternals;
 import io.raceproof.agent.weave.Hook;
 import io.raceproof.agent.weave.Weaver;
 import io.raceproof.protocol.codec.Hashing;
@@ -54,6 +55,7 @@ public final class AgentInstaller {
     List<Hook> hooks = new ArrayList<>(Hooks.ALL);
     String replayEnvironment = System.getenv(ReplayEnvironment.VARIABLE);
     if (replayEnvironment == null) {
+      JdkInternals.openPackages(instrumentation, "java.net", "sun.nio.ch");
       Redactor redactor =
           Redactor.create(
               AgentSettings.getCredentialsDirectory(), AgentSettings.getRedactedFields());

@@ -5,13 +5,17 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import com.example.jdk.LongPollApp;
+import com.example.jdk.SocketStateApp;
 import io.raceproof.agent.testing.InstrumentedJvm;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -25,14 +29,7 @@ class ExitWaitIT {
     try (ServerSocket stalled = new ServerSocket(0, 50, LOOPBACK);
         ServerSocket queue = new ServerSocket(0, 50, LOOPBACK);
         InstrumentedJvm jvm =
-            new InstrumentedJvm(
-                List.of(
-                    "-Draceproof.collectors=127.0.0.1:" + stalled.getLocalPort(),
-                    "-cp",
-                    System.getProperty("java.class.path"),
-                    LongPollApp.class.getName(),
-                    client,
-                    "http://127.0.0.1:" + queue.getLocalPort() + "/jobs"))) {
+            startApp(stalled, LongPollApp.class, client, "http://127.0.0.1:" + queue.getLocalPort() + "/jobs")) {
       queue.setSoTimeout((int) TIMEOUT.toMillis());
       try (Socket poll = queue.accept()) {
         poll.setSoTimeout((int) TIMEOUT.toMillis());
@@ -50,5 +47,39 @@ class ExitWaitIT {
       await().atMost(TIMEOUT).until(() -> !jvm.isAlive());
       assertThat(jvm.getOutput()).doesNotContain("Exception", "raceproof-agent:");
     }
+  }
+
+  @Test
+  void serviceDoesNotSeeThatItsSocketsHaveEnded() throws IOException {
+    try (ServerSocket stalled = new ServerSocket(0, 50, LOOPBACK);
+        InstrumentedJvm jvm =
+            startApp(stalled, SocketStateApp.class, String.valueOf(stalled.getLocalPort()))) {
+      String[] ports = jvm.waitForLine("ports ").split(" ", -1);
+      jvm.requestExit();
+      for (String port : ports) {
+        await().atMost(TIMEOUT).until(() -> isRefused(Integer.parseInt(port)));
+      }
+      assertThat(jvm.getOutput()).doesNotContain("raceproof: exiting");
+
+      await().atMost(TIMEOUT).until(() -> !jvm.isAlive());
+      assertThat(jvm.getOutput()).doesNotContain("state changed", "raceproof-agent:");
+    }
+  }
+
+  private static boolean isRefused(int port) {
+    return catchThrowable(() -> new Socket(LOOPBACK, port).close()) instanceof ConnectException;
+  }
+
+  private static InstrumentedJvm startApp(
+      ServerSocket collector, Class<?> mainClass, String... arguments) throws IOException {
+    List<String> javaArguments =
+        new ArrayList<>(
+            List.of(
+                "-Draceproof.collectors=127.0.0.1:" + collector.getLocalPort(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                mainClass.getName()));
+    javaArguments.addAll(List.of(arguments));
+    return new InstrumentedJvm(javaArguments);
   }
 }

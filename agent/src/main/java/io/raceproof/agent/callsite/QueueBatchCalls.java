@@ -87,6 +87,7 @@ public final class QueueBatchCalls {
       AgentRuntime.getBackend().addQueuePoller(queue);
     } else if (batch.size() == 1 && handOffs != null && Loops.isAwaitingBatch()) {
       Loops.receiveDrainedElement(handOffs.take(batch.get(0)));
+      Loops.setSourceQueue(queue);
     } else {
       cancelTasks(queue, batch);
     }

@@ -6,7 +6,7 @@ import io.raceproof.agent.context.Loops;
 import io.raceproof.agent.context.Task;
 import io.raceproof.agent.context.Tracer;
 import io.raceproof.agent.site.CodeOwner;
-import io.raceproof.agent.util.WeakIdentityMap;
+import io.raceproof.agent.context.HandOffTables;
 import java.nio.Buffer;
 import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * concurrent queue carries a forked task to the worker that takes it.
  */
 public final class QueueCalls {
-  private static final WeakIdentityMap<Object, HandOffs> HAND_OFFS = new WeakIdentityMap<>();
+  private static final HandOffTables HAND_OFFS = new HandOffTables();
 
   private QueueCalls() {}
 
@@ -161,9 +161,7 @@ public final class QueueCalls {
       if (task == null) {
         return null;
       }
-      HandOffs handOffs = HAND_OFFS.computeIfAbsent(queue, key -> new HandOffs());
-      handOffs.add(element, task);
-      return handOffs;
+      return HAND_OFFS.addTask(queue, element, task);
     } catch (RuntimeException | Error failure) {
       AgentRuntime.getBackend().reportFailure("jdk-concurrent", failure);
       return null;
@@ -171,7 +169,7 @@ public final class QueueCalls {
   }
 
   static @Nullable HandOffs findHandOffs(Queue<?> queue) {
-    return HAND_OFFS.get(queue);
+    return HAND_OFFS.findTable(queue);
   }
 
   static void beginPoll(Queue<?> queue) {
@@ -189,7 +187,7 @@ public final class QueueCalls {
   }
 
   static void beginWait(Queue<?> queue) {
-    if (isConcurrent(queue) && HAND_OFFS.get(queue) != null) {
+    if (isConcurrent(queue) && (findHandOffs(queue) != null || Loops.isSourceQueue(queue))) {
       Loops.beginQueueWait();
     }
   }
@@ -197,9 +195,12 @@ public final class QueueCalls {
   static <E> @Nullable E receiveElement(Queue<E> queue, @Nullable E element) {
     try {
       if (element != null && isWorkItem(queue, element)) {
-        HandOffs handOffs = HAND_OFFS.get(queue);
+        HandOffs handOffs = HAND_OFFS.findTable(queue);
         if (handOffs != null || queue instanceof BlockingQueue) {
           Loops.receiveElement(handOffs == null ? null : handOffs.take(element));
+        }
+        if (handOffs != null) {
+          Loops.setSourceQueue(queue);
         }
       }
     } catch (RuntimeException | Error failure) {

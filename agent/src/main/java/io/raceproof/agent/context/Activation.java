@@ -20,6 +20,10 @@ public final class Activation implements AutoCloseable {
   /** Whether {@link #iteration} handles an element that was drained from a queue. */
   boolean iterationDrained;
 
+  /** The identity hash of the queue that last gave this worker an element, or 0. */
+  int sourceQueueHash;
+
+
   /** Whether woven methods maintain {@link #invocation}. */
   boolean tracksInvocations = true;
 

@@ -11,15 +11,35 @@ public final class HandOffs {
   /** The tasks of threads that were started and have not run yet. */
   public static final HandOffs THREADS = new HandOffs();
 
-  private final AttachmentTable<Task> tasks = new AttachmentTable<>(Task::discard);
+  private final AttachmentTable<Task> tasks;
+  private volatile boolean latestCancelled;
+
+  public HandOffs() {
+    this(0);
+  }
+
+  /** {@code tableBytes} count against the budget while a task waits. */
+  HandOffs(long tableBytes) {
+    tasks = new AttachmentTable<>(Task::discard, tableBytes);
+  }
 
   public void add(Object element, Task task) {
+    latestCancelled = false;
     tasks.addValue(element, task, 0);
   }
 
   /** Returns true only if {@link #take} would have no effect for any object. */
   public boolean isEmpty() {
     return tasks.isEmpty() && !tasks.hasEvicted();
+  }
+
+  boolean hasTasks() {
+    return !tasks.isEmpty();
+  }
+
+  /** Whether {@link #cancel} was called after the latest {@link #add}. */
+  public boolean isLatestCancelled() {
+    return latestCancelled;
   }
 
   /** Pauses the recording if the task of {@code element} may have been evicted. */
@@ -38,6 +58,7 @@ public final class HandOffs {
 
   /** Undoes the latest {@link #add}, because no worker will take {@code element}. */
   public void cancel(Object element) {
+    latestCancelled = true;
     Task task = tasks.removeNewestValue(element);
     if (task != null) {
       task.discard();

@@ -71,6 +71,19 @@ public final class Loops {
     top.iterationDrained = handedOver != null && top.getTask() != null;
   }
 
+  /** Remembers a worker's {@code queue}, whose empty table may be removed before the next wait. */
+  public static void setSourceQueue(Object queue) {
+    Activation top = ThreadContext.peekTop();
+    if (top.getTask() != null) {
+      top.sourceQueueHash = System.identityHashCode(queue);
+    }
+  }
+
+  public static boolean isSourceQueue(Object queue) {
+    int hash = ThreadContext.peekTop().sourceQueueHash;
+    return hash != 0 && hash == System.identityHashCode(queue);
+  }
+
   /** Ends the iteration of a worker that is about to block on an empty in-process queue. */
   public static void beginQueueWait() {
     Activation top = ThreadContext.peekTop();

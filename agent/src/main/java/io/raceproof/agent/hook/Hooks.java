@@ -104,8 +104,6 @@ public final class Hooks {
           Hook.forBootstrap(
               "jdk-sockets",
               ROOT + "socket",
-              "java.net.Socket",
-              "java.net.ServerSocket",
               "sun.nio.ch.NioSocketImpl",
               "sun.nio.ch.SocketChannelImpl",
               "sun.nio.ch.ServerSocketChannelImpl"),

@@ -25,6 +25,7 @@ public final class AttachmentTable<V> {
 
   private final MemoryAccount account = new MemoryAccount(this::evictAll);
   private final Consumer<V> discardAction;
+  private final long tableBytes;
   private @Nullable Node oldest;
   private @Nullable Node newest;
   private int nodeCount;
@@ -35,7 +36,13 @@ public final class AttachmentTable<V> {
    * {@code discardAction} receives each value that is evicted, refused or whose key is collected.
    */
   public AttachmentTable(Consumer<V> discardAction) {
+    this(discardAction, 0);
+  }
+
+  /** {@code tableBytes} count against the budget while the table has a value. */
+  public AttachmentTable(Consumer<V> discardAction, long tableBytes) {
     this.discardAction = discardAction;
+    this.tableBytes = tableBytes;
   }
 
   /**
@@ -152,7 +159,7 @@ public final class AttachmentTable<V> {
   }
 
   private synchronized boolean linkNode(Node node) {
-    if (!account.tryReserveBytes(node.sizeBytes)) {
+    if (!account.tryReserveBytes(node.sizeBytes + (nodeCount == 0 ? tableBytes : 0))) {
       countEviction();
       return false;
     }
@@ -208,7 +215,7 @@ public final class AttachmentTable<V> {
     node.newer = null;
     node.linked = false;
     nodeCount--;
-    account.releaseBytes(node.sizeBytes);
+    account.releaseBytes(node.sizeBytes + (nodeCount == 0 ? tableBytes : 0));
     return true;
   }
 

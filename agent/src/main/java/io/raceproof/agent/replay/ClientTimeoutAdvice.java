@@ -1,6 +1,7 @@
 package io.raceproof.agent.replay;
 
 import io.raceproof.agent.context.Tracer;
+import io.raceproof.agent.util.JdkInternals;
 import io.raceproof.agent.weave.Advice.After;
 import io.raceproof.agent.weave.Advice.Argument;
 import io.raceproof.agent.weave.Advice.Before;

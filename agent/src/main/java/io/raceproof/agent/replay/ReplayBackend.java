@@ -3,6 +3,7 @@ package io.raceproof.agent.replay;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.context.Backend;
 import io.raceproof.agent.context.Task;
+import io.raceproof.agent.util.JdkInternals;
 import io.raceproof.agent.weave.Hook;
 import io.raceproof.emitter.DeferredEvent;
 import io.raceproof.protocol.batch.Gap;
@@ -55,7 +56,7 @@ public final class ReplayBackend implements Backend {
       Origin origin, ReplayEnvironment environment, Instrumentation instrumentation)
       throws IOException {
     this.origin = origin;
-    JdkInternals.openPackages(instrumentation);
+    JdkInternals.openPackages(instrumentation, "java.util", "java.util.concurrent", "jdk.internal.net.http", "sun.nio.ch");
     host = new HostClient(environment.gatePort());
     network = new SandboxNetwork(host, environment);
     time = new VirtualTime(host);

@@ -1,5 +1,6 @@
 package io.raceproof.agent.replay;
 
+import io.raceproof.agent.util.JdkInternals;
 import io.raceproof.protocol.gate.AgentMessage;
 import io.raceproof.protocol.gate.GateConnection;
 import io.raceproof.protocol.gate.ReplayEnvironment;

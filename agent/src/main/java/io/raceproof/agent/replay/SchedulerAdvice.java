@@ -2,6 +2,7 @@ package io.raceproof.agent.replay;
 
 import io.raceproof.agent.context.JobFunction;
 import io.raceproof.agent.context.JobRunnable;
+import io.raceproof.agent.util.JdkInternals;
 import io.raceproof.agent.weave.Advice.After;
 import io.raceproof.agent.weave.Advice.Argument;
 import io.raceproof.agent.weave.Advice.Before;

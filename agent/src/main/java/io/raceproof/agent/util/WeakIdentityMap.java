@@ -1,6 +1,7 @@
 package io.raceproof.agent.util;
 
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,18 @@ public final class WeakIdentityMap<K, V> {
 
   public @Nullable V remove(K key) {
     return entries.isEmpty() ? null : entries.remove(WeakKey.createLookupKey(key));
+  }
+
+  /** Skips the keys that were collected. {@code action} may change the map. */
+  @SuppressWarnings("unchecked")
+  public void forEach(BiConsumer<K, V> action) {
+    entries.forEach(
+        (entryKey, value) -> {
+          Object key = ((WeakKey) entryKey).get();
+          if (key != null) {
+            action.accept((K) key, value);
+          }
+        });
   }
 
   private final class EntryKey extends WeakKey {

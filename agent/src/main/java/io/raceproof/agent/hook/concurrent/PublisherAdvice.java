@@ -2,6 +2,7 @@ package io.raceproof.agent.hook.concurrent;
 
 import io.raceproof.agent.context.Activation;
 import io.raceproof.agent.context.AgentRuntime;
+import io.raceproof.agent.context.HandOffs;
 import io.raceproof.agent.context.Joins;
 import io.raceproof.agent.context.Task;
 import io.raceproof.agent.context.Tracer;
@@ -43,8 +44,8 @@ final class PublisherAdvice {
 
   @Before(type = SUBSCRIPTION, method = "retryOffer")
   static void forkRetriedItem(@This Object subscription, @Argument(0) Object item) {
-    SubscriberSignals signals = SubscriberSignals.findSignals(subscription);
-    if (signals != null && signals.isOfferRefused()) {
+    HandOffs signals = SubscriberSignals.findSignals(subscription);
+    if (signals != null && signals.isLatestCancelled()) {
       SubscriberSignals.forkSignal(subscription, item);
     }
   }
@@ -56,9 +57,9 @@ final class PublisherAdvice {
       @Return int lag,
       @Thrown @Nullable Throwable failure) {
     endOffer(subscription, lag, failure);
-    SubscriberSignals signals = SubscriberSignals.findSignals(subscription);
+    HandOffs signals = SubscriberSignals.findSignals(subscription);
     if (lag == 0 && signals != null && Tracer.mayFork()) {
-      signals.cancelOffer(item);
+      signals.cancel(item);
     }
   }
 
@@ -96,11 +97,11 @@ final class PublisherAdvice {
       method = {"consumeNext", "consumeError"})
   static @Nullable Delivery enterSignal(
       @This Object subscription, @Argument(1) @Nullable Object signal) {
-    SubscriberSignals signals = SubscriberSignals.findSignals(subscription);
+    HandOffs signals = SubscriberSignals.findSignals(subscription);
     if (signals == null || signal == null) {
       return null;
     }
-    Task task = signals.takeTask(signal);
+    Task task = signals.take(signal);
     if (task == null && signal instanceof Throwable) {
       return null; // The subscriber's own exception stays in the task of its item.
     }

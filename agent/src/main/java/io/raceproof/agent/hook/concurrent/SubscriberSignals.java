@@ -5,19 +5,17 @@ import io.raceproof.agent.context.Joinable;
 import io.raceproof.agent.context.Joins;
 import io.raceproof.agent.context.Task;
 import io.raceproof.agent.context.Tracer;
-import io.raceproof.agent.util.WeakIdentityMap;
+import io.raceproof.agent.context.HandOffTables;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The tasks of the signals that a {@code SubmissionPublisher} has buffered for one subscriber. A
+ * The tasks of the signals that a {@code SubmissionPublisher} has buffered for each subscriber. A
  * signal is an item, an error or the completion. Thread-safe.
  */
 final class SubscriberSignals {
-  private static final WeakIdentityMap<Object, SubscriberSignals> BY_SUBSCRIPTION =
-      new WeakIdentityMap<>();
+  private static final HandOffTables TABLES = new HandOffTables();
 
-  private final HandOffs tasks = new HandOffs();
-  private volatile boolean offerRefused;
+  private SubscriberSignals() {}
 
   /** The task of the latest signal that one trace has sent to one subscriber. */
   private static final class LatestSignal implements Joinable {
@@ -33,18 +31,15 @@ final class SubscriberSignals {
     }
   }
 
-  /** Returns null if no trace has signalled {@code subscription}. */
-  static @Nullable SubscriberSignals findSignals(Object subscription) {
-    return BY_SUBSCRIPTION.get(subscription);
+  /** Returns null only if no signal of {@code subscription} has a task. */
+  static @Nullable HandOffs findSignals(Object subscription) {
+    return TABLES.findTable(subscription);
   }
 
   static void forkSignal(Object subscription, Object signal) {
     Task task = Tracer.mayFork() ? Tracer.forkCurrentTask() : null;
     if (task != null) {
-      SubscriberSignals signals =
-          BY_SUBSCRIPTION.computeIfAbsent(subscription, unused -> new SubscriberSignals());
-      signals.offerRefused = false;
-      signals.tasks.add(signal, task);
+      TABLES.addTask(subscription, signal, task);
     }
   }
 
@@ -60,25 +55,8 @@ final class SubscriberSignals {
     Joins.attach(subscription, new LatestSignal(task));
   }
 
-  /** Whether the item that the publisher is offering has lost its task to {@link #cancelOffer}. */
-  boolean isOfferRefused() {
-    return offerRefused;
-  }
-
-  void cancelOffer(Object item) {
-    offerRefused = true;
-    tasks.cancel(item);
-  }
-
-  @Nullable Task takeTask(Object signal) {
-    return tasks.take(signal);
-  }
-
   /** Discards the tasks of the signals that a closed {@code subscription} will never deliver. */
   static void discardSignals(Object subscription) {
-    SubscriberSignals signals = BY_SUBSCRIPTION.remove(subscription);
-    if (signals != null) {
-      signals.tasks.cancelAll();
-    }
+    TABLES.discardTasks(subscription);
   }
 }

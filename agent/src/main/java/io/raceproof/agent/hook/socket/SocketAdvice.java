@@ -1,18 +1,13 @@
 package io.raceproof.agent.hook.socket;
 
 import io.raceproof.agent.context.AgentRuntime;
+import io.raceproof.agent.context.Backend.Closer;
 import io.raceproof.agent.weave.Advice.After;
 import io.raceproof.agent.weave.Advice.Before;
 import io.raceproof.agent.weave.Advice.Return;
 import io.raceproof.agent.weave.Advice.This;
 import io.raceproof.agent.weave.Advice.Thrown;
 import io.raceproof.emitter.Emitter;
-import java.io.Closeable;
-import java.io.IOException;
-import java.net.Socket;
-import java.net.StandardSocketOptions;
-import java.nio.channels.SocketChannel;
-import javax.net.ssl.SSLSocket;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,30 +22,23 @@ final class SocketAdvice {
 
   private SocketAdvice() {}
 
-  /** Unlike a close, a shutdown reaches the peer without waiting for a selector's thread. */
   @Before(
       type = CHANNEL,
       method = {"connect(", "blockingConnect("})
-  static void addChannel(@This SocketChannel channel) {
-    if (!Emitter.isEmitterThread()) {
-      AgentRuntime.getBackend().closeAtExit(channel, SocketAdvice::endChannel);
-    }
+  static void addChannel(@This Object channel) {
+    closeAtExit(channel, SocketDescriptors::endConnection);
   }
 
-  @Before(type = "java.net.Socket", method = "connect(Ljava/net/SocketAddress;I)")
-  static void addSocket(@This Socket socket) {
-    if (!Emitter.isEmitterThread()) {
-      AgentRuntime.getBackend().closeAtExit(socket, SocketAdvice::endSocket);
-    }
+  @Before(type = SOCKET, method = "connect(Ljava/net/SocketAddress;I)")
+  static void addSocket(@This Object socket) {
+    closeAtExit(socket, SocketDescriptors::endConnection);
   }
 
   @Before(
-      type = {SERVER_CHANNEL, "java.net.ServerSocket"},
-      method = "bind(Ljava/net/SocketAddress;I)")
-  static void addListener(@This Closeable listener) {
-    if (!Emitter.isEmitterThread()) {
-      AgentRuntime.getBackend().closeAtExit(listener, Closeable::close);
-    }
+      type = {SERVER_CHANNEL, SOCKET},
+      method = {"bind(Ljava/net/SocketAddress;I)", "listen("})
+  static void addListener(@This Object listener) {
+    closeAtExit(listener, SocketDescriptors::endListener);
   }
 
   /** A reply that is already on its way still completes its command. */
@@ -70,28 +58,19 @@ final class SocketAdvice {
 
   @After(
       type = {SOCKET, CHANNEL, SERVER_CHANNEL},
-      method = {"write(", "blockingWriteFully(", "accept(", "blockingAccept("})
-  static void endWriteOrAccept(@Thrown @Nullable Throwable failure) {
+      method = {
+        "write(", "blockingWriteFully(", "accept(", "blockingAccept(", "connect(", "blockingConnect(", "finishConnect(",
+        "available(", "getOption(", "setOption(", "sendUrgentData(", "sendOutOfBandData("
+      })
+  static void endOperation(@Thrown @Nullable Throwable failure) {
     if (failure != null) {
       blockIfExiting();
     }
   }
 
-  /** With a linger time of 0, the halt would send a reset instead of an end of stream. */
-  private static void endChannel(SocketChannel channel) throws IOException {
-    if (channel.getOption(StandardSocketOptions.SO_LINGER) == 0) {
-      channel.close();
-    } else {
-      channel.shutdownOutput();
-    }
-  }
-
-  /** As {@link #endChannel}. The close of a TLS socket would signal an orderly end first. */
-  private static void endSocket(Socket socket) throws IOException {
-    if (socket.getSoLinger() != 0) {
-      socket.shutdownOutput();
-    } else if (!(socket instanceof SSLSocket)) {
-      socket.close();
+  private static void closeAtExit(Object socket, Closer<Object> closer) {
+    if (!Emitter.isEmitterThread()) {
+      AgentRuntime.getBackend().closeAtExit(socket, closer);
     }
   }
 

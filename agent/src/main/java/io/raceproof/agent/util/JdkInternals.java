@@ -1,22 +1,20 @@
-package io.raceproof.agent.replay;
+package io.raceproof.agent.util;
 
 import java.lang.instrument.Instrumentation;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Reflective access to the JDK members that replay mode needs. A missing one is an error. */
-final class JdkInternals {
+/** Reflective access to private members of the JDK. A missing one is an error. */
+public final class JdkInternals {
   private JdkInternals() {}
 
-  static void openPackages(Instrumentation instrumentation) {
+  public static void openPackages(Instrumentation instrumentation, String... packageNames) {
     Set<Module> agent = Set.of(JdkInternals.class.getModule());
     for (Module module : ModuleLayer.boot().modules()) {
-      for (String name :
-          List.of("java.util", "java.util.concurrent", "jdk.internal.net.http", "sun.nio.ch")) {
+      for (String name : packageNames) {
         if (module.getPackages().contains(name)) {
           instrumentation.redefineModule(
               module, agent, Map.of(), Map.of(name, agent), Set.of(), Map.of());
@@ -25,7 +23,7 @@ final class JdkInternals {
     }
   }
 
-  static Method findMethod(String className, String name, Class<?>... parameterTypes) {
+  public static Method findMethod(String className, String name, Class<?>... parameterTypes) {
     try {
       Method method = Class.forName(className).getDeclaredMethod(name, parameterTypes);
       method.setAccessible(true);
@@ -35,7 +33,7 @@ final class JdkInternals {
     }
   }
 
-  static Object invokeMethod(Method method, @Nullable Object target, Object... arguments) {
+  public static Object invokeMethod(Method method, @Nullable Object target, Object... arguments) {
     try {
       return method.invoke(target, arguments);
     } catch (ReflectiveOperationException e) {
@@ -43,7 +41,7 @@ final class JdkInternals {
     }
   }
 
-  static long readNumber(Class<?> owner, String fieldName, Object instance) {
+  public static long readNumber(Class<?> owner, String fieldName, Object instance) {
     try {
       return findField(owner, fieldName).getLong(instance);
     } catch (ReflectiveOperationException e) {
@@ -51,7 +49,7 @@ final class JdkInternals {
     }
   }
 
-  static @Nullable Object readObject(Class<?> owner, String fieldName, Object instance) {
+  public static @Nullable Object readObject(Class<?> owner, String fieldName, Object instance) {
     try {
       return findField(owner, fieldName).get(instance);
     } catch (ReflectiveOperationException e) {
@@ -59,7 +57,7 @@ final class JdkInternals {
     }
   }
 
-  static void writeLong(Class<?> owner, String fieldName, Object instance, long value) {
+  public static void writeLong(Class<?> owner, String fieldName, Object instance, long value) {
     try {
       findField(owner, fieldName).setLong(instance, value);
     } catch (ReflectiveOperationException e) {
