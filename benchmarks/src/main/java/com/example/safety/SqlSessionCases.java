@@ -12,6 +12,7 @@ import java.sql.Savepoint;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
@@ -27,6 +28,9 @@ final class SqlSessionCases {
           createCase("mysql-diagnostics", 1, "mysql", SqlSessionCases::readDiagnostics),
           new Case("sql-idle-threads", 1, SqlSessionCases::readOnManyThreads),
           createCase("sql-cursor-position", 1, "postgresql", SqlSessionCases::readBeforeFirstRow),
+          createCase("mysql-cursor-state", 1, "mysql", SqlSessionCases::readCursorState),
+          createCase("mariadb-cursor-state", 1, "mariadb", SqlSessionCases::readCursorState),
+          createCase("sql-cursor-state", 1, "postgresql", SqlSessionCases::readCursorState),
           createCase("mysql-cursor-position", 1, "mysql", SqlSessionCases::readBeforeFirstRow),
           createCase("sql-savepoint", 1, "postgresql", SqlSessionCases::recoverAtSavepoint),
           createCase("sql-stream-parameters", 1, "postgresql", SqlSessionCases::bindStreams),
@@ -127,6 +131,22 @@ final class SqlSessionCases {
       } catch (SQLException noCurrentRow) {
         return noCurrentRow.getSQLState() + " " + rows.next() + " " + rows.getInt(1);
       }
+    }
+  }
+
+  private static Object readCursorState(Environment environment, Connection connection, int size)
+      throws SQLException {
+    try (Statement statement = connection.createStatement();
+        ResultSet rows = statement.executeQuery("SELECT count(*), NULL FROM notes")) {
+      List<Object> observed = new ArrayList<>();
+      for (Callable<Object> getter : List.<Callable<Object>>of(rows::wasNull, () -> rows.getInt(1))) {
+        try {
+          observed.add(getter.call());
+        } catch (Exception noCurrentRow) {
+          observed.add(noCurrentRow.toString());
+        }
+      }
+      return observed;
     }
   }
 

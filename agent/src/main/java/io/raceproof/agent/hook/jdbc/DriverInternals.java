@@ -1,11 +1,14 @@
 package io.raceproof.agent.hook.jdbc;
 
+import java.lang.reflect.AccessibleObject;
 import java.lang.reflect.Field;
+import java.lang.reflect.Member;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -70,19 +73,13 @@ final class DriverInternals {
     try {
       return Optional.ofNullable(
           switch (type.getSimpleName()) {
-            case "PgResultSet" ->
-                createPostgresqlRewinder(
-                    type.getDeclaredField("cursor"), type.getDeclaredField("currentRow"));
-            case "ResultSetImpl" -> createMysqlRewinder(type.getMethod("getRows"));
+            case "PgResultSet" -> createPostgresqlRewinder(type);
+            case "ResultSetImpl" -> createMysqlRewinder(type);
             case "JDBC4ResultSet", "JDBC42ResultSet" ->
                 createMysql5Rewinder(
                     Class.forName("com.mysql.jdbc.ResultSetImpl", false, type.getClassLoader())
                         .getDeclaredField("rowData"));
-            case "CompleteResult" ->
-                rows -> {
-                  rows.beforeFirst();
-                  return true;
-                };
+            case "CompleteResult" -> createMariadbRewinder(type.getSuperclass());
             default -> null;
           });
     } catch (ReflectiveOperationException unsupportedVersion) {
@@ -90,28 +87,62 @@ final class DriverInternals {
     }
   }
 
-  private static Rewinder createPostgresqlRewinder(Field cursor, Field currentRow) {
+  private static Rewinder createPostgresqlRewinder(Class<?> type) throws NoSuchFieldException {
+    Field cursor = type.getDeclaredField("cursor");
+    Field currentRow = type.getDeclaredField("currentRow");
+    Optional<Field> wasNull = findMember(type.getDeclaredFields(), "wasNullFlag");
     cursor.setAccessible(true);
     currentRow.setAccessible(true);
     return rows -> {
       boolean buffered = cursor.get(rows) == null;
       if (buffered) {
         currentRow.setInt(rows, -1);
+        if (wasNull.isPresent()) {
+          wasNull.get().setBoolean(rows, false);
+        }
       }
       return buffered;
     };
   }
 
-  private static Rewinder createMysqlRewinder(Method getRows) throws NoSuchMethodException {
+  private static Rewinder createMysqlRewinder(Class<?> type) throws NoSuchMethodException {
+    Method getRows = type.getMethod("getRows");
+    Optional<Method> updateValidity = findMember(type.getDeclaredMethods(), "setRowPositionValidity");
     Method beforeFirst = getRows.getReturnType().getMethod("beforeFirst");
     return rows -> {
       Object buffer = getRows.invoke(rows);
       boolean buffered = buffer.getClass().getName().endsWith(".ResultsetRowsStatic");
       if (buffered) {
         beforeFirst.invoke(buffer);
+        if (updateValidity.isPresent()) {
+          updateValidity.get().invoke(rows);
+        }
       }
       return buffered;
     };
+  }
+
+  /** Also clears the state from which {@code wasNull} answers, where the version has it. */
+  private static Rewinder createMariadbRewinder(Class<?> resultType) {
+    Optional<Field> length = findMember(resultType.getDeclaredFields(), "fieldLength");
+    Optional<Field> nullBitmap = findMember(resultType.getDeclaredFields(), "nullBitmap");
+    Optional<Method> setter = length.flatMap(field -> findMember(field.getType().getMethods(), "set"));
+    return rows -> {
+      rows.beforeFirst();
+      if (setter.isPresent()) {
+        setter.get().invoke(length.orElseThrow().get(rows), 0);
+      }
+      if (nullBitmap.isPresent() && nullBitmap.get().get(rows) instanceof byte[] bits) {
+        Arrays.fill(bits, (byte) 0);
+      }
+      return true;
+    };
+  }
+
+  private static <T extends AccessibleObject & Member> Optional<T> findMember(T[] members, String name) {
+    return Stream.of(members)
+        .filter(member -> member.getName().equals(name) && member.trySetAccessible())
+        .findFirst();
   }
 
   private static Rewinder createMysql5Rewinder(Field rowData) {
