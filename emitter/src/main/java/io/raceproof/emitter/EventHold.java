@@ -1,5 +1,6 @@
 package io.raceproof.emitter;
 
+import io.raceproof.protocol.batch.Seal;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Event;
 import java.util.List;
@@ -13,7 +14,7 @@ public interface EventHold {
   long TIMEOUT_MICROS = 5_000_000;
 
   /** See {@link HoldExtensions}. A collector waits as long for a request that is still running. */
-  long EXTENDED_TIMEOUT_MICROS = 60_000_000;
+  long EXTENDED_TIMEOUT_MICROS = Seal.MAX_IN_FLIGHT_MICROS;
 
   /** Neither holds nor revises an event. */
   EventHold NONE = () -> true;

@@ -35,7 +35,7 @@ final class EventQueue {
   private @Nullable DeferredEvent oldestUnbuilt;
   private long heldBytes;
 
-  private record BuiltEvent(Event event, EventHold hold, long sizeBytes, boolean extended) {}
+  private record BuiltEvent(Event event, EventHold hold, long sizeBytes) {}
 
   EventQueue(long capacityBytes, MemoryBudget budget) {
     this.budget = budget;
@@ -94,7 +94,7 @@ final class EventQueue {
               DeferredEvent.OVERHEAD_BYTES
                   + event.position().label().estimateBytes()
                   + DeferredEvent.measureContent(event.operation(), event.accesses());
-          builtEvents.add(new BuiltEvent(event, deferred.hold, sizeBytes, false));
+          builtEvents.add(new BuiltEvent(event, deferred.hold, sizeBytes));
           addedBytes += sizeBytes;
         }
       }
@@ -119,10 +119,7 @@ final class EventQueue {
         boolean sendable = built.hold.isReleased() || !built.hold.requiresRelease();
         (sendable ? consumer : dropListener).accept(built.hold.reviseEvent(built.event));
       } else {
-        builtEvents.add(
-            overdue == built.extended
-                ? built
-                : new BuiltEvent(built.event, built.hold, built.sizeBytes, overdue));
+        builtEvents.add(built);
         addBytes(built.sizeBytes);
         heldBytes += built.sizeBytes;
       }
@@ -131,8 +128,7 @@ final class EventQueue {
   }
 
   private boolean tryExtendHold(BuiltEvent built, long nowMicros) {
-    return (built.extended || HoldExtensions.needsExtension(built.event, built.hold))
-        && extensions.tryKeepEvent(built.event, built.hold, built.sizeBytes, nowMicros);
+    return extensions.tryKeepEvent(built.event, built.hold, built.sizeBytes, nowMicros);
   }
 
   /** Lowers the start of each key in {@code startByKey} to that of its earliest held access. */

@@ -14,12 +14,14 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Finds the words of an event that could be tokens: long runs of Base64 characters, except names
- * such as {@code last_login_time}. Not thread-safe.
+ * Finds the words of an event that could be secrets of one {@link Shape}. A word is a run of Base64
+ * characters. Not thread-safe.
  */
 final class TokenCandidates {
   private static final int MIN_TOKEN_LENGTH = 16;
   private static final int MIN_PASSWORD_LENGTH = 8;
+  private static final int MIN_CODE_LENGTH = 6;
+  private static final int MAX_CODE_DIGIT_COUNT = 9;
   private static final int MAX_WORD_COUNT = 4096;
   private static final long HASH_MULTIPLIER = 1_099_511_628_211L;
 
@@ -28,7 +30,24 @@ final class TokenCandidates {
    */
   private final Map<Long, Boolean> storedByWord = new LinkedHashMap<>(16, 0.75f, true);
 
-  static List<Long> listHashes(Event event) {
+  private final Shape shape;
+
+  enum Shape {
+    /** A long word, except a name such as {@code last_login_time}, or a generated password. */
+    TOKEN,
+    /** A short word to type: digits, or digits and letters of one case. Most are ids, so one counts as issued only once it is written. */
+    CODE
+  }
+
+  TokenCandidates(Shape shape) {
+    this.shape = shape;
+  }
+
+  boolean containsCandidate(Event event) {
+    return !listHashes(event).isEmpty();
+  }
+
+  private List<Long> listHashes(Event event) {
     List<Long> hashes = new ArrayList<>();
     addHashes(event.operation().request(), hashes);
     addHashes(event.operation().response(), hashes);
@@ -42,12 +61,17 @@ final class TokenCandidates {
     if (stored) {
       hold.listUnmatchedValues(event).forEach(value -> addHashes(value, unmatchedHashes));
     }
+    boolean mayIssue =
+        shape == Shape.TOKEN
+            || event.accesses().stream().anyMatch(access -> access.type() != AccessType.READ);
     boolean issued = false;
     for (long hash : listHashes(event)) {
-      issued |=
-          !storedByWord.computeIfAbsent(
-              hash * HASH_MULTIPLIER + System.identityHashCode(hold),
-              unused -> stored && !unmatchedHashes.contains(hash));
+      long wordKey = hash * HASH_MULTIPLIER + System.identityHashCode(hold);
+      boolean found = stored && !unmatchedHashes.contains(hash);
+      if (found || mayIssue) {
+        storedByWord.putIfAbsent(wordKey, found);
+      }
+      issued |= !storedByWord.getOrDefault(wordKey, true);
       if (storedByWord.size() > MAX_WORD_COUNT) {
         storedByWord.remove(storedByWord.keySet().iterator().next());
       }
@@ -69,7 +93,7 @@ final class TokenCandidates {
         && (event.operation().protocol() == Protocol.SQL || foundCount == event.accesses().size());
   }
 
-  private static void addHashes(Bytes content, Collection<Long> hashes) {
+  private void addHashes(Bytes content, Collection<Long> hashes) {
     byte[] bytes = content.unwrap();
     for (int start = 0, end = 0; start < bytes.length; start = ++end) {
       long hash = 0;
@@ -94,8 +118,13 @@ final class TokenCandidates {
       }
       int minLength =
           hasDigit && hasUpperCase && hasLowerCase ? MIN_PASSWORD_LENGTH : MIN_TOKEN_LENGTH;
-      if (end - start >= minLength
-          && (hasDigit || !hasSeparator || (hasUpperCase && hasLowerCase))) {
+      int length = end - start;
+      boolean matches =
+          switch (shape) {
+            case TOKEN -> length >= minLength && (hasDigit || !hasSeparator || (hasUpperCase && hasLowerCase));
+            case CODE -> length >= MIN_CODE_LENGTH && hasDigit && (hasUpperCase || hasLowerCase ? hasUpperCase != hasLowerCase && !hasSeparator : length <= MAX_CODE_DIGIT_COUNT);
+          };
+      if (matches) {
         hashes.add(hash);
       }
     }

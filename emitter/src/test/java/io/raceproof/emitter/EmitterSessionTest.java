@@ -185,6 +185,41 @@ class EmitterSessionTest {
   }
 
   @Test
+  void writtenCodeStaysHeldWithItsUniquenessCheck() {
+    EventHold hold = () -> false;
+    emitRead("GET grant:839205", hold, ValueSummary.ABSENT);
+    emitRead("GET inbox:100001", hold, ValueSummary.ABSENT);
+    emitRead("GET account:100002", hold);
+    advanceMillis(1000);
+    emitCommand("SET grant:839205 7", hold);
+    emitCommand("SET account:100002 1799492409000", hold);
+    advanceMillis(30_000);
+
+    assertThat(storedBatches.stream().flatMap(batch -> batch.decodeEvents().stream()))
+        .extracting(event -> event.operation().request())
+        .containsExactly(
+            Bytes.ofUtf8("GET inbox:100001"),
+            Bytes.ofUtf8("GET account:100002"),
+            Bytes.ofUtf8("SET account:100002 1799492409000"));
+  }
+
+  @Test
+  void manyCodesDoNotEndTheHoldOfAToken() {
+    session = createSession(32 << 20);
+    EventHold hold = () -> false;
+    for (int index = 0; index < 2000; index++) {
+      emitCommand("SET item:" + (100_000 + index) + " 7", hold);
+    }
+    emitCommand("SET grant:k3Jq8ZpX0vLm4TnB 7", hold);
+    advanceMillis(12_000);
+
+    assertThat(storedBatches.stream().flatMap(batch -> batch.decodeEvents().stream()))
+        .extracting(event -> event.operation().request())
+        .hasSizeGreaterThan(1000)
+        .doesNotContain(Bytes.ofUtf8("SET grant:k3Jq8ZpX0vLm4TnB 7"));
+  }
+
+  @Test
   void accessesToAStoredIdAreSentBeforeTheWindowDeadline() {
     EventHold hold = () -> false;
     emitRead("GET account:3f2a9c1e-7b4d-4e8a", hold);
@@ -235,8 +270,11 @@ class EmitterSessionTest {
   }
 
   private void emitRead(String request, EventHold hold) {
+    emitRead(request, hold, ValueSummary.ofNumber(7));
+  }
+
+  private void emitRead(String request, EventHold hold, ValueSummary value) {
     Event event = SampleEvents.createWrite("grant", clock.readMicros(), 10);
-    ValueSummary value = ValueSummary.ofNumber(7);
     Access read = new Access(event.accesses().get(0).resource(), AccessType.READ, value, value);
     emitCommand(request, hold, event.withAccesses(List.of(read)));
   }

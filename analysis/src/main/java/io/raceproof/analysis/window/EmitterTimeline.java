@@ -305,6 +305,11 @@ final class EmitterTimeline {
     BatchReceipt last = receipts.get(receipts.size() - 1);
     Set<Long> affectedPatternIds = new HashSet<>(patternIds);
     receipts.forEach(receipt -> affectedPatternIds.addAll(receipt.patternIds()));
+    long endMicros = Math.min(last.header().createdMicros(), batches.getLateThroughMicros(last));
+    List<Seal.InFlightAccess> overdue =
+        previousSeal.inFlight().stream()
+            .filter(access -> previousSeal.getDueMicros(access) <= endMicros)
+            .toList();
     addOpenRange(
         defects,
         createEvidence(
@@ -312,8 +317,8 @@ final class EmitterTimeline {
             receipts.get(0).getSequence(),
             last.getSequence(),
             "has batches that arrived after the window deadline"),
-        previousSeal,
-        Math.min(last.header().createdMicros(), batches.getLateThroughMicros(last)),
+        new Seal(previousSeal.throughMicros(), overdue, previousSeal.last()),
+        endMicros,
         affectedPatternIds);
   }
 

@@ -82,7 +82,7 @@ final class ReceivedBatches {
   private void updateLateness(Seal previousSeal, BatchReceipt receipt) {
     long openFromMicros = previousSeal.throughMicros();
     for (Seal.InFlightAccess access : previousSeal.inFlight()) {
-      openFromMicros = Math.min(openFromMicros, access.startMicros());
+      openFromMicros = Math.min(openFromMicros, previousSeal.getDueMicros(access));
     }
     if (openFromMicros <= getLateThroughMicros(receipt)) {
       lateBatches.put(receipt.getSequence(), new LateBatch(previousSeal, receipt));

@@ -158,6 +158,42 @@ class SealAggregatorTest {
   }
 
   @Test
+  void accessThatTimelySealsListIsNotLate() {
+    addBatchesInFlight(30, new Seal.InFlightAccess(KEY_HASH, 104 * SECOND));
+    assertEvidence(judgeSecond(104, PATTERN_ID, 131), Cause.UNSEALED, 31, -1);
+    addBatches(31, 31);
+    assertThat(judgeSecond(104, PATTERN_ID, 132).state()).isEqualTo(State.COMPLETE);
+  }
+
+  @Test
+  void listedAccessIsLateIfItsBatchIsDelayed() {
+    addBatchesInFlight(30, new Seal.InFlightAccess(KEY_HASH, 104 * SECOND));
+    seals.addReceipt(new BatchReceipt(createReceipt(31).header(), 148 * SECOND, Set.of()));
+    assertEvidence(judgeSecond(104, PATTERN_ID, 148), Cause.LATE_BATCH, 31, 31);
+  }
+
+  @Test
+  void accessPastTheInFlightLimitMakesOnlyItsOwnKeyLate() {
+    addBatchesInFlight(
+        78,
+        new Seal.InFlightAccess(KEY_HASH, 104 * SECOND),
+        new Seal.InFlightAccess(KEY_HASH + 1, 140 * SECOND));
+    addBatches(79, 79);
+    assertEvidence(judgeSecond(104, PATTERN_ID, 180), Cause.LATE_BATCH, 79, 79);
+    assertThat(getView(180).coverage().defects())
+        .noneMatch(defect -> defect.ids().contains(KEY_HASH + 1));
+  }
+
+  private void addBatchesInFlight(long lastSequence, Seal.InFlightAccess... accesses) {
+    for (long sequence = 0; sequence <= lastSequence; sequence++) {
+      long throughMicros = (101 + sequence) * SECOND;
+      List<Seal.InFlightAccess> started =
+          List.of(accesses).stream().filter(access -> access.startMicros() < throughMicros).toList();
+      seals.addReceipt(createReceipt(sequence, new Seal(throughMicros, started, false), List.of()));
+    }
+  }
+
+  @Test
   void silenceOfAServiceWithoutKnownPatternsAffectsAll() {
     assertEvidence(judgeSecond(104, OTHER_PATTERN_ID, 130), Cause.UNSEALED, 0, -1);
   }
