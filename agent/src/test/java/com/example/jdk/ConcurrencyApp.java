@@ -5,6 +5,7 @@ import com.google.common.util.concurrent.AbstractScheduledService;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.netty.util.concurrent.DefaultEventExecutorGroup;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -88,7 +89,19 @@ public final class ConcurrencyApp {
   }
 
   @SuppressWarnings("serial")
-  private static class WorkQueue extends LinkedBlockingQueue<String> {}
+  private static class WorkQueue extends LinkedBlockingQueue<String> {
+    void addWork() {
+      super.add("");
+    }
+
+    void putWork() throws InterruptedException {
+      super.put("");
+    }
+
+    void takeWork() throws InterruptedException {
+      super.take();
+    }
+  }
 
   @SuppressWarnings("serial")
   private static final class OverridingQueue extends WorkQueue {
@@ -164,6 +177,10 @@ public final class ConcurrencyApp {
           Runnable job = jobs.poll();
           job.run();
         });
+    DefaultEventExecutorGroup netty = new DefaultEventExecutorGroup(1);
+    addIdiom("netty-get", () -> netty.submit(inner).get());
+    addIdiom("netty-sync", () -> netty.submit(inner).sync());
+    addIdiom("netty-execute", () -> netty.execute(inner));
     addIdiom("submit", () -> pool.submit(inner).get());
     addIdiom("invoke-all", () -> pool.invokeAll(List.of(Executors.callable(inner))));
     addIdiom("run-async", () -> CompletableFuture.runAsync(inner).join());
@@ -316,6 +333,13 @@ public final class ConcurrencyApp {
         });
     WorkQueue subclass = new WorkQueue();
     addWorker("queue-subclass", () -> subclass.put(""), () -> subclass.take());
+    WorkQueue superAdded = new WorkQueue();
+    addWorker("super-add", superAdded::addWork, () -> superAdded.take());
+    WorkQueue superTaken = new WorkQueue();
+    addWorker("super-take", superTaken::putWork, superTaken::takeWork);
+    addPeekingWorker("peek", () -> mark("inner"), () -> {});
+    addPeekingWorker("peek-check-remove", () -> mark("check"), () -> mark("inner"));
+    addPeekingWorker("peek-remove", () -> {}, () -> mark("inner"));
     OverridingQueue overriding = new OverridingQueue();
     addWorker("queue-override", () -> overriding.put(""), overriding::take);
     BlockingQueue<String> collected = new LinkedBlockingQueue<>();
@@ -365,6 +389,23 @@ public final class ConcurrencyApp {
         10,
         10,
         TimeUnit.MILLISECONDS);
+  }
+
+  private void addPeekingWorker(String name, Action beforeRemoval, Action afterRemoval) {
+    BlockingQueue<String> peeked = new LinkedBlockingQueue<>();
+    addIdiom(name, () -> peeked.put(""));
+    pool.submit(
+        () -> {
+          while (true) {
+            if (peeked.peek() == null) {
+              Thread.sleep(5);
+            } else {
+              beforeRemoval.run();
+              peeked.remove();
+              afterRemoval.run();
+            }
+          }
+        });
   }
 
   private void addWorker(String name, Action send, Action receive) {

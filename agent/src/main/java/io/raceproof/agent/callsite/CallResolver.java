@@ -34,6 +34,10 @@ final class CallResolver {
         : this;
   }
 
+  boolean followsSuperCall(String owner, String name, String descriptor) {
+    return loader != null && !owner.equals(callerName) && findForCall(owner, name, descriptor, false) != null;
+  }
+
   boolean mayReplace(MethodReference method) {
     return replacements.mayReplace(method.owner(), method.name())
         || findForSubtype(method.owner(), method.name(), method.descriptor()) != null;

@@ -46,6 +46,10 @@ final class ClassRewriter extends ClassVisitor {
     CallResolver methodResolver =
         resolver.narrowToMethod(owner, name, descriptor, (access & Opcodes.ACC_BRIDGE) != 0);
     MethodVisitor output = super.visitMethod(access, name, descriptor, signature, exceptions);
+    // A private method may be the helper of an override, whose callers hand the element over.
+    if ((access & (Opcodes.ACC_PRIVATE | Opcodes.ACC_SYNTHETIC)) == 0) {
+      output = new SuperCallRewriter(output, methodResolver);
+    }
     return new MethodVisitor(api, new CallRewriter(output, methodResolver, callerHash)) {
       @Override
       public void visitInvokeDynamicInsn(

@@ -1,12 +1,13 @@
 package io.raceproof.agent.callsite;
 
 import io.raceproof.agent.context.AgentRuntime;
+import io.raceproof.agent.context.HandOffTables;
 import io.raceproof.agent.context.HandOffs;
 import io.raceproof.agent.context.Loops;
+import io.raceproof.agent.context.PeekedElement;
 import io.raceproof.agent.context.Task;
 import io.raceproof.agent.context.Tracer;
 import io.raceproof.agent.site.CodeOwner;
-import io.raceproof.agent.context.HandOffTables;
 import java.nio.Buffer;
 import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
@@ -62,6 +63,24 @@ public final class QueueCalls {
   public static <E> @Nullable E poll(Queue<E> queue) {
     beginPoll(queue);
     return finishPoll(queue, queue.poll());
+  }
+
+  public static <E> @Nullable E peek(Queue<E> queue) {
+    E head = queue.peek();
+    try {
+      if (isConcurrent(queue)) {
+        HandOffs handOffs = findHandOffs(queue);
+        if (handOffs != null) {
+          PeekedElement.observeHead(handOffs, head);
+        }
+        if (head == null) {
+          AgentRuntime.getBackend().addQueuePoller(queue);
+        }
+      }
+    } catch (RuntimeException | Error failure) {
+      AgentRuntime.getBackend().reportFailure("jdk-concurrent", failure);
+    }
+    return head;
   }
 
   public static <E> @Nullable E remove(Queue<E> queue) {
@@ -194,7 +213,7 @@ public final class QueueCalls {
 
   static <E> @Nullable E receiveElement(Queue<E> queue, @Nullable E element) {
     try {
-      if (element != null && isWorkItem(queue, element)) {
+      if (element != null && isWorkItem(queue, element) && !PeekedElement.observeRemoval(element)) {
         HandOffs handOffs = HAND_OFFS.findTable(queue);
         if (handOffs != null || queue instanceof BlockingQueue) {
           Loops.receiveElement(handOffs == null ? null : handOffs.take(element));

@@ -16,6 +16,7 @@ public final class Activation implements AutoCloseable {
   @Nullable Iteration iteration;
   @Nullable Invocation invocation;
   @Nullable JobRun jobRun;
+  @Nullable PeekedElement peeked;
 
   /** Whether {@link #iteration} handles an element that was drained from a queue. */
   boolean iterationDrained;
@@ -63,6 +64,7 @@ public final class Activation implements AutoCloseable {
     Iteration ending = iteration;
     iteration = null;
     iterationDrained = false;
+    peeked = null;
     if (ending != null && ending.trace != null) {
       ending.trace.end(Completion.REPLIED);
     } else if (ending != null) {

@@ -13,6 +13,7 @@ public final class HandOffs {
 
   private final AttachmentTable<Task> tasks;
   private volatile boolean latestCancelled;
+  private long takerThreadId;
 
   public HandOffs() {
     this(0);
@@ -33,6 +34,16 @@ public final class HandOffs {
     return tasks.isEmpty() && !tasks.hasEvicted();
   }
 
+  public boolean hasTask(Object element) {
+    return tasks.countValues(element) > 0;
+  }
+
+  /** Whether the latest {@link #take} was another thread's. */
+  boolean hasOtherTaker() {
+    long threadId = takerThreadId;
+    return threadId != 0 && threadId != Thread.currentThread().getId();
+  }
+
   boolean hasTasks() {
     return !tasks.isEmpty();
   }
@@ -45,6 +56,9 @@ public final class HandOffs {
   /** Pauses the recording if the task of {@code element} may have been evicted. */
   public @Nullable Task take(Object element) {
     Task task = tasks.removeOldestValue(element);
+    if (task != null) {
+      takerThreadId = Thread.currentThread().getId();
+    }
     if (task == null && tasks.claimEviction()) {
       AgentRuntime.getBackend().pauseRecording();
     }

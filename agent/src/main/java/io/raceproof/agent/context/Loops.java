@@ -87,6 +87,9 @@ public final class Loops {
   /** Ends the iteration of a worker that is about to block on an empty in-process queue. */
   public static void beginQueueWait() {
     Activation top = ThreadContext.peekTop();
+    if (top.peeked != null && top.peeked.isAwaitingRemoval()) {
+      return;
+    }
     if (isQueueWorker(top)) {
       top.endIteration();
     } else if (top.jobRun != null && top.iteration != null && top.iteration.trace() == null) {

@@ -107,6 +107,7 @@ public final class Hooks {
               "sun.nio.ch.NioSocketImpl",
               "sun.nio.ch.SocketChannelImpl",
               "sun.nio.ch.ServerSocketChannelImpl"),
+          Hook.forBootstrap("netty-executor", ROOT + "netty", "io.netty.util.concurrent."),
           Hook.forBootstrap("okio", ROOT + "okio", "okio."),
           Hook.forBootstrap(
               "unsupported",

@@ -47,6 +47,8 @@ class ConcurrencyIT {
   @ValueSource(
       strings = {
         "submit",
+        "netty-get",
+        "netty-sync",
         "invoke-all",
         "run-async",
         "all-of",
@@ -90,6 +92,12 @@ class ConcurrencyIT {
         "add-all",
         "queue-subclass",
         "queue-override",
+        "super-add",
+        "super-take",
+        "peek",
+        "peek-check-remove",
+        "peek-remove",
+        "netty-execute",
         "queue-own-method",
         "collection-add",
         "collection-add-all",

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs an application's function as a forked task. It implements every functional interface that
- * futures accept, and calls the one through which it is invoked. Only the JDK ever sees it.
+ * futures accept, and calls the one through which it is invoked. Only executors and futures see it.
  */
 @SuppressWarnings({"unchecked", "FunctionalInterfaceClash"})
 public class Forked {
@@ -35,7 +35,7 @@ public class Forked {
   }
 
   /** Forks the current task for {@code function}, unless that is a library's internal work. */
-  static @Nullable Task forkFor(@Nullable Object function) {
+  public static @Nullable Task forkFor(@Nullable Object function) {
     return Tracer.mayFork()
             && function != null
             && findPropagated(function) != null
@@ -82,12 +82,12 @@ public class Forked {
   }
 
   /** Returns a runnable that runs as {@code task}, or outside any trace if that is null. */
-  static Runnable bind(Runnable body, @Nullable Task task) {
+  public static Runnable bind(Runnable body, @Nullable Task task) {
     return new Unary(body, task == null ? null : new Stage(task));
   }
 
   /** Makes a wait on {@code future} join {@code function}, if that was wrapped. */
-  static void attach(Object future, Object function) {
+  public static void attach(Object future, Object function) {
     if (function instanceof Forked forked && forked.stage != null) {
       Joins.attach(future, forked.stage);
     }

@@ -1,0 +1,2 @@
+/** Netty's executors for application tasks. */
+package io.raceproof.agent.hook.netty;
