@@ -3,5 +3,7 @@
 - **Found by** the clients' tester, a model. A request stored 12 characters without a name, and returned them as `password` 7 s later.
 - **Cause.** Only words of 16 characters extended an event's hold.
 - **Fix.** So does a word of 8 characters with a digit and both cases.
-- **Still open.** A shorter or plainer value, such as a code of digits. It looks like any balance, and holding those would make every slow request's races `incomplete`.
-- **Test.** `EmitterSessionTest`. The group `open/slow-code` shows the rest.
+- **Second fix.** Once [held accesses were no longer late](bug-held-mixed-case.md), a code that a request writes without having read it could be held too. Codes have their own byte limit, so that ids displace no token.
+- **Cost.** A key that a slow request writes with such a number stays incomplete until the response, for up to 60 s.
+- **Still open.** A short word without a digit, a stored secret after 10 s, and any secret after 60 s. Holding every event would keep each key that a long poll reads incomplete.
+- **Test.** `EmitterSessionTest`. The group `clients/slow-code` covers codes, and `open/slow-code` shows the rest.

@@ -53,5 +53,6 @@ for name, column in [("maria_secret_map", "attributes"), ("maria_secret_renamed"
     add_sql_case(name, False, f'return executeUpdate(c, "insert into @ (id, attributes_KEY, {column}) values (?, ?, ?)", 7, "password", "{secret}");',
                  schema=f"create table @ (id bigint primary key, balance bigint, attributes_KEY text, {column} text)", seed="insert into @ (id, balance) values (#, 500)", traffic=send_request_once)
     CASES[name].secret = secret
-Case("secret_slow_code", False, ("redis",), 'try (Jedis j = pool.getResource()) { j.set("@:7", "83920571"); } Thread.sleep(8000); return "/@/login\\",\\"otp\\":\\"83920571";',
-     members=JEDIS_MEMBERS, start=build_jedis_start(), traffic=lambda environment, case: {1001: [environment.send_request(case, "alpha", 1001, 0)]}, **BALANCE).secret = "83920571"
+for name, field, secret in (("code", "otp", "83920571"), ("word", "password", "xkqzmwptbvdr")):
+    Case("secret_slow_" + name, False, ("redis",), f'try (Jedis j = pool.getResource()) {{ j.set("@:7", "{secret}"); }} Thread.sleep(8000); return "/@/login\\",\\"{field}\\":\\"{secret}";',
+         members=JEDIS_MEMBERS, start=build_jedis_start(), traffic=lambda environment, case: {1001: [environment.send_request(case, "alpha", 1001, 0)]}, **BALANCE).secret = secret

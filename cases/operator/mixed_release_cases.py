@@ -19,6 +19,16 @@ def use_account_server(cluster):
 @register_case
 def run_mixed_agents_mariadb(cluster, control):
     """Races an instance under the agent of 79ac6e69 with one under this agent, with MySQL's driver on MariaDB. Control: both agents are new."""
+    race_mariadb_agents(cluster, control, accepts_alert=True)
+
+
+@register_case
+def run_mixed_mariadb_finding(cluster, control):
+    """As mixed-agents-mariadb, but an alert does not replace the finding."""
+    race_mariadb_agents(cluster, control, accepts_alert=False)
+
+
+def race_mariadb_agents(cluster, control, accepts_alert):
     use_account_server(cluster)
     options = ["--no-defaults", f"--datadir={cluster.directory}/mariadb", "--user=root"]
     subprocess.run(["mariadb-install-db", *options], check=True, capture_output=True)
@@ -45,7 +55,7 @@ def run_mixed_agents_mariadb(cluster, control):
             thread.join()
         time.sleep(2)
     lost_count = require(int(run_sql("SELECT COUNT(*) FROM shop.account WHERE balance IN (107, 130)")), "no update was lost")
-    if not wait_until(lambda: cluster.find_finding("account") or "different MariaDB servers" in str(cluster.get_json("/api/v1/status")), 120):
+    if not wait_until(lambda: cluster.find_finding("account") or (accepts_alert and "different MariaDB servers" in str(cluster.get_json("/api/v1/status"))), 120):
         cluster.add_violation(f"{lost_count} lost updates have the findings {cluster.list_findings()} and the alerts {cluster.get_json('/api/v1/status')['alerts']}")
 
 

@@ -29,7 +29,11 @@ class ExitWaitIT {
     try (ServerSocket stalled = new ServerSocket(0, 50, LOOPBACK);
         ServerSocket queue = new ServerSocket(0, 50, LOOPBACK);
         InstrumentedJvm jvm =
-            startApp(stalled, LongPollApp.class, client, "http://127.0.0.1:" + queue.getLocalPort() + "/jobs")) {
+            startApp(
+                stalled,
+                LongPollApp.class,
+                client,
+                "http://127.0.0.1:" + queue.getLocalPort() + "/jobs")) {
       queue.setSoTimeout((int) TIMEOUT.toMillis());
       try (Socket poll = queue.accept()) {
         poll.setSoTimeout((int) TIMEOUT.toMillis());

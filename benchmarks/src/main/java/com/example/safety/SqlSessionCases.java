@@ -139,7 +139,8 @@ final class SqlSessionCases {
     try (Statement statement = connection.createStatement();
         ResultSet rows = statement.executeQuery("SELECT count(*), NULL FROM notes")) {
       List<Object> observed = new ArrayList<>();
-      for (Callable<Object> getter : List.<Callable<Object>>of(rows::wasNull, () -> rows.getInt(1))) {
+      for (Callable<Object> getter :
+          List.<Callable<Object>>of(rows::wasNull, () -> rows.getInt(1))) {
         try {
           observed.add(getter.call());
         } catch (Exception noCurrentRow) {

@@ -8,9 +8,9 @@ import java.util.Map;
 import java.util.WeakHashMap;
 
 /**
- * Decides which events stay held past {@link EventHold#TIMEOUT_MICROS}: those that may hold a secret
- * which their request's response has yet to reveal. Others are not delayed further, because the
- * analysis orders accesses only within a bounded lateness. Confined to the emitter's thread.
+ * Decides which events stay held past {@link EventHold#TIMEOUT_MICROS}: those that may hold a
+ * secret which their request's response has yet to reveal. Others are not delayed further, because
+ * the analysis orders accesses only within a bounded lateness. Confined to the emitter's thread.
  */
 final class HoldExtensions {
   /** Lets an access to existing data arrive while the analysis still orders it. */

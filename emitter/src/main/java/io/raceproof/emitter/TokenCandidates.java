@@ -35,7 +35,10 @@ final class TokenCandidates {
   enum Shape {
     /** A long word, except a name such as {@code last_login_time}, or a generated password. */
     TOKEN,
-    /** A short word to type: digits, or digits and letters of one case. Most are ids, so one counts as issued only once it is written. */
+    /**
+     * A short word to type: digits, or digits and letters of one case. Most are ids, so one counts
+     * as issued only once it is written.
+     */
     CODE
   }
 
@@ -121,8 +124,15 @@ final class TokenCandidates {
       int length = end - start;
       boolean matches =
           switch (shape) {
-            case TOKEN -> length >= minLength && (hasDigit || !hasSeparator || (hasUpperCase && hasLowerCase));
-            case CODE -> length >= MIN_CODE_LENGTH && hasDigit && (hasUpperCase || hasLowerCase ? hasUpperCase != hasLowerCase && !hasSeparator : length <= MAX_CODE_DIGIT_COUNT);
+            case TOKEN ->
+                length >= minLength
+                    && (hasDigit || !hasSeparator || (hasUpperCase && hasLowerCase));
+            case CODE ->
+                length >= MIN_CODE_LENGTH
+                    && hasDigit
+                    && (hasUpperCase || hasLowerCase
+                        ? hasUpperCase != hasLowerCase && !hasSeparator
+                        : length <= MAX_CODE_DIGIT_COUNT);
           };
       if (matches) {
         hashes.add(hash);

@@ -35,7 +35,9 @@ final class CallResolver {
   }
 
   boolean followsSuperCall(String owner, String name, String descriptor) {
-    return loader != null && !owner.equals(callerName) && findForCall(owner, name, descriptor, false) != null;
+    return loader != null
+        && !owner.equals(callerName)
+        && findForCall(owner, name, descriptor, false) != null;
   }
 
   boolean mayReplace(MethodReference method) {

@@ -46,7 +46,8 @@ final class SuperCallRewriter extends MethodVisitor {
       visitInsn(Opcodes.DUP2); // table, queue, element, queue, element
       super.visitMethodInsn(opcode, owner, name, descriptor, isInterface);
       invokeHolder(
-          "endInsertion", "(" + OBJECT + QUEUE + OBJECT + (descriptor.endsWith("Z") ? "Z)Z" : ")V"));
+          "endInsertion",
+          "(" + OBJECT + QUEUE + OBJECT + (descriptor.endsWith("Z") ? "Z)Z" : ")V"));
     } else {
       visitInsn(Opcodes.DUP);
       invokeHolder("beginRemoval", "(" + QUEUE + ")V");

@@ -16,7 +16,9 @@ public final class SuperQueueCalls {
   public static @Nullable Object beginInsertion(Queue<?> queue, Object element) {
     HandOffs table = QueueCalls.findHandOffs(queue);
     // An override that delegates to the calling method has forked the task already.
-    return table != null && table.hasTask(element) ? null : QueueCalls.forkForElement(queue, element);
+    return table != null && table.hasTask(element)
+        ? null
+        : QueueCalls.forkForElement(queue, element);
   }
 
   public static boolean endInsertion(

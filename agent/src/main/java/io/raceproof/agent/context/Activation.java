@@ -24,7 +24,6 @@ public final class Activation implements AutoCloseable {
   /** The identity hash of the queue that last gave this worker an element, or 0. */
   int sourceQueueHash;
 
-
   /** Whether woven methods maintain {@link #invocation}. */
   boolean tracksInvocations = true;
 

@@ -22,13 +22,18 @@ public final class PeekedElement {
   public static void observeHead(HandOffs table, @Nullable Object head) {
     Activation top = ThreadContext.peekTop();
     PeekedElement previous = top.peeked;
-    if (previous != null && previous.table == table && (head == null || !previous.element.refersTo(head))) {
+    if (previous != null
+        && previous.table == table
+        && (head == null || !previous.element.refersTo(head))) {
       top.peeked = null;
       if (previous.taken) {
         top.endIteration();
       }
     }
-    if (head != null && top.kind == Activation.Kind.WORKER && top.getTask() == null && table.hasTask(head)) {
+    if (head != null
+        && top.kind == Activation.Kind.WORKER
+        && top.getTask() == null
+        && table.hasTask(head)) {
       ThreadContext.getCurrent().top.peeked = new PeekedElement(table, head);
     }
   }
@@ -51,7 +56,8 @@ public final class PeekedElement {
   /** A thread that only monitors another worker's queue takes nothing. */
   void takeTask(Activation top) {
     Object head = element.get();
-    Task task = head == null || table.hasOtherTaker() || !table.hasTask(head) ? null : table.take(head);
+    Task task =
+        head == null || table.hasOtherTaker() || !table.hasTask(head) ? null : table.take(head);
     if (task == null) {
       top.peeked = null;
     } else {

@@ -56,7 +56,12 @@ public final class ReplayBackend implements Backend {
       Origin origin, ReplayEnvironment environment, Instrumentation instrumentation)
       throws IOException {
     this.origin = origin;
-    JdkInternals.openPackages(instrumentation, "java.util", "java.util.concurrent", "jdk.internal.net.http", "sun.nio.ch");
+    JdkInternals.openPackages(
+        instrumentation,
+        "java.util",
+        "java.util.concurrent",
+        "jdk.internal.net.http",
+        "sun.nio.ch");
     host = new HostClient(environment.gatePort());
     network = new SandboxNetwork(host, environment);
     time = new VirtualTime(host);

@@ -188,7 +188,9 @@ class SealAggregatorTest {
     for (long sequence = 0; sequence <= lastSequence; sequence++) {
       long throughMicros = (101 + sequence) * SECOND;
       List<Seal.InFlightAccess> started =
-          List.of(accesses).stream().filter(access -> access.startMicros() < throughMicros).toList();
+          List.of(accesses).stream()
+              .filter(access -> access.startMicros() < throughMicros)
+              .toList();
       seals.addReceipt(createReceipt(sequence, new Seal(throughMicros, started, false), List.of()));
     }
   }

@@ -1,11 +1,11 @@
 package io.raceproof.agent.hook.concurrent;
 
+import io.raceproof.agent.context.HandOffTables;
 import io.raceproof.agent.context.HandOffs;
 import io.raceproof.agent.context.Joinable;
 import io.raceproof.agent.context.Joins;
 import io.raceproof.agent.context.Task;
 import io.raceproof.agent.context.Tracer;
-import io.raceproof.agent.context.HandOffTables;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -107,7 +107,8 @@ final class DriverInternals {
 
   private static Rewinder createMysqlRewinder(Class<?> type) throws NoSuchMethodException {
     Method getRows = type.getMethod("getRows");
-    Optional<Method> updateValidity = findMember(type.getDeclaredMethods(), "setRowPositionValidity");
+    Optional<Method> updateValidity =
+        findMember(type.getDeclaredMethods(), "setRowPositionValidity");
     Method beforeFirst = getRows.getReturnType().getMethod("beforeFirst");
     return rows -> {
       Object buffer = getRows.invoke(rows);
@@ -126,7 +127,8 @@ final class DriverInternals {
   private static Rewinder createMariadbRewinder(Class<?> resultType) {
     Optional<Field> length = findMember(resultType.getDeclaredFields(), "fieldLength");
     Optional<Field> nullBitmap = findMember(resultType.getDeclaredFields(), "nullBitmap");
-    Optional<Method> setter = length.flatMap(field -> findMember(field.getType().getMethods(), "set"));
+    Optional<Method> setter =
+        length.flatMap(field -> findMember(field.getType().getMethods(), "set"));
     return rows -> {
       rows.beforeFirst();
       if (setter.isPresent()) {
@@ -139,7 +141,8 @@ final class DriverInternals {
     };
   }
 
-  private static <T extends AccessibleObject & Member> Optional<T> findMember(T[] members, String name) {
+  private static <T extends AccessibleObject & Member> Optional<T> findMember(
+      T[] members, String name) {
     return Stream.of(members)
         .filter(member -> member.getName().equals(name) && member.trySetAccessible())
         .findFirst();

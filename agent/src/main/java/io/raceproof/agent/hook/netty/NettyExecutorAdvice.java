@@ -41,12 +41,18 @@ final class NettyExecutorAdvice {
 
   private NettyExecutorAdvice() {}
 
-  @Before(type = PACKAGE + "AbstractEventExecutor", method = "newTaskFor(Ljava/util/concurrent/Callable;", replaceArgument = 0)
+  @Before(
+      type = PACKAGE + "AbstractEventExecutor",
+      method = "newTaskFor(Ljava/util/concurrent/Callable;",
+      replaceArgument = 0)
   static Object wrapCallable(@This Object executor, @Argument(0) Object function) {
     return isFollowed(executor, function) ? Forked.wrapUnary(function) : function;
   }
 
-  @Before(type = PACKAGE + "AbstractEventExecutor", method = "newTaskFor(Ljava/lang/Runnable;", replaceArgument = 0)
+  @Before(
+      type = PACKAGE + "AbstractEventExecutor",
+      method = "newTaskFor(Ljava/lang/Runnable;",
+      replaceArgument = 0)
   static Object wrapRunnable(@This Object executor, @Argument(0) Object function) {
     Object wrapped = function instanceof Callable ? function : wrapCallable(executor, function);
     return wrapped == function ? function : new ForkedRunnable((Runnable) wrapped);
@@ -68,7 +74,8 @@ final class NettyExecutorAdvice {
   }
 
   @After(type = EXECUTOR, method = "execute(Ljava/lang/Runnable;)")
-  static void cancelCommand(@Argument(0) @Nullable Object command, @Thrown @Nullable Throwable failure) {
+  static void cancelCommand(
+      @Argument(0) @Nullable Object command, @Thrown @Nullable Throwable failure) {
     if (failure != null && command != null) {
       QUEUED.cancel(command);
     }
@@ -91,7 +98,9 @@ final class NettyExecutorAdvice {
   }
 
   private static boolean isFollowed(Object executor, @Nullable Object function) {
-    return function != null && isDefaultExecutor(executor) && CodeOwner.classify(function.getClass()) == CodeOwner.APPLICATION;
+    return function != null
+        && isDefaultExecutor(executor)
+        && CodeOwner.classify(function.getClass()) == CodeOwner.APPLICATION;
   }
 
   private static boolean isDefaultExecutor(Object executor) {

@@ -59,8 +59,18 @@ final class SocketAdvice {
   @After(
       type = {SOCKET, CHANNEL, SERVER_CHANNEL},
       method = {
-        "write(", "blockingWriteFully(", "accept(", "blockingAccept(", "connect(", "blockingConnect(", "finishConnect(",
-        "available(", "getOption(", "setOption(", "sendUrgentData(", "sendOutOfBandData("
+        "write(",
+        "blockingWriteFully(",
+        "accept(",
+        "blockingAccept(",
+        "connect(",
+        "blockingConnect(",
+        "finishConnect(",
+        "available(",
+        "getOption(",
+        "setOption(",
+        "sendUrgentData(",
+        "sendOutOfBandData("
       })
   static void endOperation(@Thrown @Nullable Throwable failure) {
     if (failure != null) {

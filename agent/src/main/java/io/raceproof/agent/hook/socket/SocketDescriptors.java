@@ -74,9 +74,11 @@ final class SocketDescriptors {
 
   private static Method findPreClose() {
     try {
-      return JdkInternals.findMethod("sun.nio.ch.UnixDispatcher", "preClose0", FileDescriptor.class);
+      return JdkInternals.findMethod(
+          "sun.nio.ch.UnixDispatcher", "preClose0", FileDescriptor.class);
     } catch (LinkageError olderJdk) {
-      return JdkInternals.findMethod("sun.nio.ch.FileDispatcherImpl", "preClose0", FileDescriptor.class);
+      return JdkInternals.findMethod(
+          "sun.nio.ch.FileDispatcherImpl", "preClose0", FileDescriptor.class);
     }
   }
 
