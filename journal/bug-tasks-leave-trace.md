@@ -9,7 +9,7 @@
 | Guava's `CustomScheduler` | The job is inside a `Callable` of Guava | It is unwrapped to its service |
 | A scheduled job that polls a queue | Only a thread or a submitted task continued an element's task, and no replay ran the job | A job that only handles elements continues their tasks. Their sites name it, and the sandbox runs it after each step |
 | `super.add` in a subclass | No static method can replace a `super` call | Calls before and after it fork or receive the task |
-| A worker that peeks, works and removes | Only the removal continued the task | An idle worker takes the task at its first operation after the peek |
+| A worker that peeks, works and removes | Only the removal continued the task | An idle worker takes the task at its first operation or sleep after the peek |
 | Netty's `DefaultEventExecutor` | It had no hook | A hook. The first attempt threw into the service, because Netty calls any wrapper that is a `Callable` |
 
 - **Not attempted.** A scheduled job that also does other work or gathers elements, a job on Netty's scheduler, and a loop that compares the clock with a deadline. The group `open/task-forms` shows them.

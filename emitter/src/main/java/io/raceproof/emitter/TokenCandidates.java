@@ -130,7 +130,7 @@ final class TokenCandidates {
             case CODE ->
                 length >= MIN_CODE_LENGTH
                     && hasDigit
-                    && (hasUpperCase || hasLowerCase
+                    && ((hasUpperCase || hasLowerCase)
                         ? hasUpperCase != hasLowerCase && !hasSeparator
                         : length <= MAX_CODE_DIGIT_COUNT);
           };

@@ -8,6 +8,7 @@ import io.raceproof.agent.context.PeekedElement;
 import io.raceproof.agent.context.Task;
 import io.raceproof.agent.context.Tracer;
 import io.raceproof.agent.site.CodeOwner;
+import io.raceproof.agent.util.WeakIdentityMap;
 import java.nio.Buffer;
 import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
@@ -25,6 +26,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class QueueCalls {
   private static final HandOffTables HAND_OFFS = new HandOffTables();
+
+  /**
+   * Only in replay, where no earlier element tells a queue's worker from a thread that monitors it.
+   */
+  private static final WeakIdentityMap<Object, Long> WAITER_THREAD_IDS = new WeakIdentityMap<>();
 
   private QueueCalls() {}
 
@@ -68,7 +74,8 @@ public final class QueueCalls {
   public static <E> @Nullable E peek(Queue<E> queue) {
     E head = queue.peek();
     try {
-      if (isConcurrent(queue)) {
+      Long waiterId = WAITER_THREAD_IDS.get(queue);
+      if (isConcurrent(queue) && (waiterId == null || waiterId == Thread.currentThread().getId())) {
         HandOffs handOffs = findHandOffs(queue);
         if (handOffs != null) {
           PeekedElement.observeHead(handOffs, head);
@@ -206,6 +213,9 @@ public final class QueueCalls {
   }
 
   static void beginWait(Queue<?> queue) {
+    if (isConcurrent(queue) && AgentRuntime.getBackend().isReplay()) {
+      WAITER_THREAD_IDS.put(queue, Thread.currentThread().getId());
+    }
     if (isConcurrent(queue) && (findHandOffs(queue) != null || Loops.isSourceQueue(queue))) {
       Loops.beginQueueWait();
     }

@@ -59,6 +59,12 @@ public final class Activation implements AutoCloseable {
     return iteration == null ? ownTask : iteration.task;
   }
 
+  void takePeekedTask() {
+    if (peeked != null && getTask() == null) {
+      peeked.takeTask(this);
+    }
+  }
+
   void endIteration() {
     Iteration ending = iteration;
     iteration = null;

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The head of a queue that an idle worker has peeked at. The worker takes its task only at its next
- * operation, because most peeks merely test the queue. Confined to the worker's thread.
+ * operation or sleep, because most peeks merely test the queue. Confined to the worker's thread.
  */
 public final class PeekedElement {
   private final HandOffs table;

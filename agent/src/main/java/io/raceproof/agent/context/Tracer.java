@@ -41,9 +41,7 @@ public final class Tracer {
         && !iteration.job().continuesAt(captureSite(iteration.task()))) {
       top.endIteration();
     }
-    if (top.peeked != null && top.getTask() == null) {
-      top.peeked.takeTask(top);
-    }
+    top.takePeekedTask();
     if (top.getTask() == null && top.kind != Kind.SUPPRESSED) {
       String jobName = SiteCapture.findOutermostMethod();
       if (jobName != null) {
