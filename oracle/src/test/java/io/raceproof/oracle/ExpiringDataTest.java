@@ -3,6 +3,7 @@ package io.raceproof.oracle;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.config.ResourceDeclaration;
+import io.raceproof.testsupport.KnownBug;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
@@ -59,6 +60,22 @@ class ExpiringDataTest {
   void reportsTheLostBidWithoutADeclaration() {
     assertThat(createAuction(/* charges= */ true).judgeAllInterleavings(false))
         .anyMatch(Judgment.Harmful.class::isInstance);
+  }
+
+  @Test
+  @KnownBug("expiring-data")
+  void reportsALostBidThatAReaderStores() {
+    ModelScenario scenario =
+        createAuction(/* charges= */ false)
+            .withResource("invoice:*", ResourceDeclaration.Kind.BUSINESS)
+            .withReader(
+                BID_KEY,
+                client -> {
+                  client.set("invoice:a1", client.get(BID_KEY));
+                  return "closed";
+                });
+
+    assertThat(scenario.judgeAllInterleavings(false)).anyMatch(Judgment.Harmful.class::isInstance);
   }
 
   @Test
