@@ -14,8 +14,10 @@
 | While a class's only job waited, its other witnesses expired. If that job decided nothing, the race was lost | The class keeps one spare job, which a refutation removes |
 
 - **Measured** on 32 cores at load averages of 110 to 200, so only counts compare. Before, 121 bugs were reported after about 710 replays, with 12 more waiting. With a first
-  version of the new order, 124 were reported after 700 replays and 127 in the end. A third run's traffic timed out; it gave 123. No run had a false report.
+  version of the new order, 124 were reported after 700 replays and 127 in the end. A third run's traffic timed out; it gave 123. A fourth, with every change, completed only 307 replays in its time and gave 102. No run had a false report.
   In the second run, five of the other nine lacked batches or traces, three did no harm in production, and one still waited. None of these runs shows the deadline of 300 s.
+- **Still open.** A few harmless jobs take ten times as long as the rest. A fidelity divergence in the `referral` flows repeats its search on fresh processes, with up to 48 starts.
+  Some witnesses of `cache/stale-fill` are inconclusive, because a blind write hides the value before it.
 - **Rejected.** Retaining those witnesses on the collectors pins the logs, and a full log refuses batches. Sharing slot time instead of replays charges a flow for the cold processes that it happened to get.
 - **Cost.** A further anomalous class of sites that had one in the last ten minutes gets a quarter of the leases in a backlog. Spare jobs take assemblies, and queue space up to 4,096 jobs.
 - **Test.** `BurstSchedulingTest`.
