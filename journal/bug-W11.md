@@ -13,5 +13,13 @@
 
 - **Fix.** A busy writer's writes carry the time of its next read, and a read that finds a change emits an event. The sandbox worker holds a `predicted` proof until 5 s after that time, and looks the event up. No format changed.
 - **Cost.** Such a report comes up to 65 s later. The wait frees the sandbox slot but keeps the lease, so other witnesses of the same sites may wait too.
-- **Still open.** No event counts as no change, so a process that exits or is cut off before its read hides the constraint. So does a retry after the logs' retention.
+- **Still open.** No event counts as no change, so a process that exits or is cut off before its read hides the constraint.
 - **Test.** `SchemaChangesTest`, and the cases `youngindex` and `postgres_young_index`.
+
+## A replay after the logs' retention
+
+- **Found by** the lead, a model: `youngindex` got a `high` report among all the cases of `alarms`, where its replay waited for minutes. A `retry` after 150 s shows it alone.
+- **Cause.** The agent announced a change once, and the collectors keep an event for 105 s.
+- **Fix.** Each later read repeats the announcement, with the change's age. `all` includes the case again.
+- **Cost.** One small event per change and read, for as long as the process runs.
+- **Test.** `SchemaChangesTest.datesARepeatedAnnouncementByItsAge`, and the group `alarms/young-index`.

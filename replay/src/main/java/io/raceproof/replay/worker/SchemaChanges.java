@@ -4,6 +4,7 @@ import io.raceproof.protocol.cluster.OperationSource;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Trace;
+import io.raceproof.protocol.event.ValueSummary;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.OperationQuery;
 import io.raceproof.stores.api.SchemaRead;
@@ -68,8 +69,7 @@ record SchemaChanges(OperationSource operations, List<Trace> actors) {
       if (queries.add(query)
           && operations.findOperations(query, pending.read.dueAt().toEpochMilli() * 1000).stream()
               .anyMatch(
-                  change ->
-                      change.position().startMicros() > pending.write.position().startMicros())) {
+                  change -> getChangeMicros(change) > pending.write.position().startMicros())) {
         return Optional.of(
             new Verdict.Inconclusive(
                 "A replay reproduced a harm, but the constraints of table "
@@ -81,6 +81,11 @@ record SchemaChanges(OperationSource operations, List<Trace> actors) {
       }
     }
     return Optional.empty();
+  }
+
+  private static long getChangeMicros(Event announcement) {
+    return announcement.position().startMicros()
+        - ValueSummary.of(announcement.operation().request()).number();
   }
 
   private List<PendingRead> listPendingReads() {

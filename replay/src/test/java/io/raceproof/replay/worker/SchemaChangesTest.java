@@ -62,6 +62,26 @@ class SchemaChangesTest {
     assertThat(changes.findDoubt().orElseThrow().describeReason()).contains("MAX_QUERIES_PER_HOUR");
   }
 
+  @ParameterizedTest
+  @CsvSource({"360000000, true", "399500000, false"})
+  void datesARepeatedAnnouncementByItsAge(String ageMicros, boolean doubted) throws IOException {
+    Event announcement =
+        createCommand(400_000_000)
+            .withOperation(
+                new Operation(
+                    Protocol.RUNTIME,
+                    "",
+                    Bytes.ofUtf8(ageMicros),
+                    Bytes.EMPTY,
+                    Completion.REPLIED));
+    SchemaChanges changes =
+        new SchemaChanges(
+            (query, nearMicros) -> List.of(announcement),
+            List.of(new Trace(1, List.of(createWrite(true)))));
+
+    assertThat(changes.findDoubt().isPresent()).isEqualTo(doubted);
+  }
+
   private static Event createWrite(boolean busy) {
     return createWrite(busy, 40);
   }

@@ -40,6 +40,7 @@ final class ConstraintMonitor {
   private final Schema schema;
   private final AtomicBoolean refreshRequested = new AtomicBoolean();
   private final CatalogReader reader;
+  private final ConstraintChanges changes = new ConstraintChanges();
 
   // CatalogThread holds its tasks weakly.
   private final Runnable periodicTask = this::refreshPeriodically;
@@ -222,8 +223,9 @@ final class ConstraintMonitor {
       links = readLinks(connection);
       constraints = ConstraintReader.readConstraints(connection, schema.identity, schema.name);
       if (throttled) {
-        ConstraintChanges.emitChanges(lastRead, constraints);
+        changes.addChanges(lastRead, constraints);
       }
+      changes.emitChanges();
       lastRead = constraints;
       budgetExhausted = false;
     } catch (Exception | Error failure) {
