@@ -24,6 +24,7 @@ import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.protocol.run.Run;
 import io.raceproof.protocol.run.RunStep;
+import io.raceproof.testsupport.KnownBug;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -68,6 +69,15 @@ class ProofCheckerTest {
 
     assertThat(lostUpdate.getCertificate().differences().get(0).name()).isEqualTo("wallet:7");
     lostUpdate.assertAccepted();
+  }
+
+  @Test
+  @KnownBug("P12")
+  void rejectsLowSeverityOfADoubleCharge() {
+    EditableBundle bundle = new EditableBundle("double-charge");
+    bundle.getObject("/proof/diagnosis").put("severity", "low");
+
+    bundle.assertRejected(REPORT, "severity");
   }
 
   @Test

@@ -13,6 +13,7 @@ import io.raceproof.protocol.witness.OperationQuery;
 import io.raceproof.replay.plan.TraceBuilder;
 import io.raceproof.stores.sql.model.SchemaConstraints;
 import io.raceproof.stores.sql.model.SqlSession;
+import io.raceproof.testsupport.KnownBug;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -80,6 +81,17 @@ class SchemaChangesTest {
             List.of(new Trace(1, List.of(createWrite(true)))));
 
     assertThat(changes.findDoubt().isPresent()).isEqualTo(doubted);
+  }
+
+  /** A writer that exits or is cut off before its next read announces no change. */
+  @Test
+  @KnownBug("unseen-constraint")
+  void doubtsAWriteWhoseNextReadLeftNoEvent() throws IOException {
+    SchemaChanges changes =
+        new SchemaChanges(
+            (query, nearMicros) -> List.of(), List.of(new Trace(1, List.of(createWrite(true)))));
+
+    assertThat(changes.findDoubt()).isPresent();
   }
 
   private static Event createWrite(boolean busy) {
