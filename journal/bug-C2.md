@@ -22,6 +22,6 @@ Late reports on such a machine remain: its one sandbox worker decided fewer conf
 | b5c5e929 | 2, then 120 to 140 | The second replaced disk was not ready in time, because of [the slow repair](bug-slow-repair.md) |
 | With batches of blobs | 100 to 170 | The second drain failed. Of 8,414 conflicts, 201 had no finding when the run ended, for an unknown cause; 4,360 were `pending`, and 42 reports were late |
 | With all of that page's fixes | 40 to 90 | The two restored controllers' nodes were not ready within 120 s: they listened after 35 s, and a rebuild took 73 s. Of 8,799 conflicts, 389 were still `pending`. None lacked its finding, and no report was late |
-| The same, with later fixes elsewhere | 60 to 160 | All four procedures succeeded. Of 6,797 conflicts, 4 were still `pending`, which are the only violations |
+| The same, with later fixes elsewhere | 60 to 160 | All four procedures succeeded. Of 6,797 conflicts, 4 were still `pending`, which are the only violations. The worker had not drained its queue: 5,595 of 12,747 findings were `pending`. For over four minutes near the end, the test saw no change in the list of findings, probably because it took over 3 s |
 
 The ten-million-event step (C3) and the status timeouts at five million events per second (C9) were not tried on one machine.
