@@ -146,7 +146,19 @@ public final class Comparison {
                     write ->
                         !write.access().isUnitIncrement()
                             && (existed || write.getType() == AccessType.INCREMENT));
-    return abandoned || movesAmount;
+    return abandoned || movesAmount || changesSharedEntity(cell, writes);
+  }
+
+  /**
+   * Whether a step that only contention causes changes a value of an entity that another request
+   * names too. An added element, or a key with an id of the writer's own, only records the failure.
+   */
+  private boolean changesSharedEntity(Cell cell, List<StepAccess> writes) {
+    Set<String> ids = getInputs().collectIds(cell.resource());
+    return cell.element() == null
+        && writes.stream().anyMatch(write -> write.getType() != AccessType.APPEND && isContentionStep(write.step()))
+        && !ids.isEmpty()
+        && Collections.disjoint(ids, getInputs().collectOwnWords(writes.get(0).getActor()));
   }
 
   /** Adds every order that omits only actors whose acceptance is one of {@code omitted}. */
