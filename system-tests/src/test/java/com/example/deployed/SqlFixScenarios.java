@@ -12,7 +12,7 @@ import java.util.Objects;
 /**
  * Races whose fixes read a column or a row that the racy build never touched. Arguments: the
  * service's port and the database's URL. {@code BUILD} is {@code fixed}, {@code broken} for fixes
- * that leave the race, {@code absent-row} for a lock that holds only while a row is absent, or
+ * that leave the race, {@code absent-row} for a lock that holds only while a row is absent, {@code tier-filter} or {@code tier-text} for one that exempts a tier, or
  * unset. In a statement, {@code @} stands for the scenario's table.
  */
 public final class SqlFixScenarios {
@@ -80,7 +80,14 @@ public final class SqlFixScenarios {
   /** The broken fix locks only a row whose flag has its default, which production's has not. */
   private void sellUnderConditionalLock() throws SQLException, InterruptedException {
     connection.setAutoCommit(false);
-    if (!BUILD.isEmpty()) {
+    if (BUILD.startsWith("tier-")) {
+      boolean exempt = BUILD.equals("tier-filter")
+          ? execute("SELECT id FROM @" + filter + " AND tier <> 'wholesale'").isEmpty()
+          : execute("SELECT tier FROM @" + filter).equals("wholesale");
+      if (!exempt) {
+        execute("SELECT id FROM @" + filter + " FOR UPDATE");
+      }
+    } else if (!BUILD.isEmpty()) {
       String condition = BUILD.equals("fixed") ? "" : " AND exclusive = true";
       execute("SELECT exclusive FROM @" + filter + condition + " FOR UPDATE");
     }

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>No run and no judgment left a doubt, and no bound ended the search.
  *   <li>The processes still do at the end what they did at the start.
+ *   <li>No two commands can interleave inside their server.
  *   <li>Each actor succeeded, wrote the contested key and caused its effects, as in production.
  *   <li>If production showed an anomaly, one run has all that work together.
  *   <li>A read that was stale in production is stale in some run.
@@ -76,6 +77,11 @@ final class Clearance {
     checkWorkRepeats();
     if (firstDoubt != null) {
       return firstDoubt;
+    }
+    OverlappingCommands commands = new OverlappingCommands(context.seed());
+    Optional<Verdict.Inconclusive> overlap = runs.stream().flatMap(run -> commands.findDoubt(run).stream()).findFirst();
+    if (overlap.isPresent()) {
+      return overlap.get();
     }
     Optional<Verdict.Inconclusive> gap = findCoverageGap();
     if (gap.isPresent()) {

@@ -15,6 +15,7 @@ import io.raceproof.stores.sql.model.JdbcValues;
 import io.raceproof.stores.sql.model.SqlValue;
 import io.raceproof.stores.sql.server.SqlDriver;
 import java.io.IOException;
+import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -593,6 +594,25 @@ abstract class SeedingContract extends RecordingContract {
                 recordRequest(
                     sandbox, "SELECT sku FROM stock WHERE id > (SELECT min(id) + 1 FROM stock)")))
         .containsExactly("(sku='D')");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "true | INSERT INTO stock (id, sku, quantity, reserved) SELECT 5#, 'N#', 77, 0 WHERE NOT EXISTS (SELECT 1 FROM stock WHERE quantity = 77)",
+        "false | INSERT INTO stock (id, sku, quantity, reserved) SELECT 50, 'N#', 77, 0 WHERE NOT EXISTS (SELECT 1 FROM stock WHERE id = 50)",
+        "false | INSERT INTO stock (id, sku, quantity, reserved) SELECT 5#, 'N#', 7#, 0 WHERE NOT EXISTS (SELECT 1 FROM stock WHERE quantity = 7#)"
+      })
+  void reportsSubqueriesThatMayMissAConcurrentWrite(boolean unguarded, String template) throws IOException, SQLException {
+    String[] statements = {template.replace('#', '1'), template.replace('#', '2')};
+    Seed seed = deriveSeed(recordRequest(production, statements));
+    List<Event> run = recordRequest(sandbox, statements);
+
+    assertThat(seed.findUnknownReads(run))
+        .filteredOn(read -> run.get(0).getId().equals(read.concurrentWrite()))
+        .hasSize(unguarded && sandbox.getTransactionIsolation() == Connection.TRANSACTION_READ_COMMITTED ? 1 : 0);
   }
 
   Seed deriveSeed(List<Event> recorded) throws IOException {

@@ -385,7 +385,8 @@ public final class StoreSet implements Closeable {
         read.placeholders().stream().map(each -> each.renameCell(renaming)).toList(),
         read.rowKey(),
         read.mayBeNew(),
-        read.sample().renameResources(renaming));
+        read.sample().renameResources(renaming),
+        read.concurrentWrite());
   }
 
   /** Derives each server's seed on first use, so that it covers servers that start later. */

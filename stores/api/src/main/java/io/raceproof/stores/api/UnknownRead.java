@@ -3,6 +3,7 @@ package io.raceproof.stores.api;
 import io.raceproof.protocol.event.EventId;
 import io.raceproof.protocol.event.Resource;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A command of a sandbox run whose result depended on state that the recording does not reveal.
@@ -19,6 +20,7 @@ import java.util.List;
  * @param mayBeNew whether a fix may have introduced the state. False for the cells of a recorded
  *     row, because a schema does not show which columns production has filled.
  * @param sample what a rerun may try in place of the unknown state
+ * @param concurrentWrite if not null, the state is known, but not what {@code command} does if the server runs it during this earlier command
  */
 public record UnknownRead(
     EventId command,
@@ -29,7 +31,12 @@ public record UnknownRead(
     List<Placeholder> placeholders,
     String rowKey,
     boolean mayBeNew,
-    StateSample sample) {
+    StateSample sample,
+    @Nullable EventId concurrentWrite) {
+  public UnknownRead(EventId command, Resource resource, boolean incidental, String reason, String remedy, List<Placeholder> placeholders, String rowKey, boolean mayBeNew, StateSample sample) {
+    this(command, resource, incidental, reason, remedy, placeholders, rowKey, mayBeNew, sample, null);
+  }
+
   public UnknownRead(
       EventId command,
       Resource resource,

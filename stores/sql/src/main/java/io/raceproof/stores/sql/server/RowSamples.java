@@ -3,16 +3,21 @@ package io.raceproof.stores.sql.server;
 import io.raceproof.protocol.run.StoreState;
 import io.raceproof.stores.api.Placeholder;
 import io.raceproof.stores.api.StateSample;
+import io.raceproof.stores.sql.model.Condition;
 import io.raceproof.stores.sql.model.SqlValue;
+import java.sql.Types;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Proposes the rows and values that a rerun tries where a fix reads what the recording lacks. */
 record RowSamples(Database database, RowKnowledge knowledge) {
   /** Above the serial numbers of a seed's own placeholders, and within a {@code SMALLINT}. */
   private static final int FIRST_SERIAL_NUMBER = 10_000;
+
+  private static final Set<Integer> TEXT_TYPES = Set.of(Types.CHAR, Types.VARCHAR, Types.LONGVARCHAR);
 
   /**
    * Returns no sample if one of {@code cells} belongs to a table without a key. A cell that a
@@ -27,7 +32,7 @@ record RowSamples(Database database, RowKnowledge knowledge) {
                 placeholder ->
                     knowledge.isReadInRecording(scan.table(), placeholder.cell().field())
                         ? new Placeholder(placeholder.cell(), List.of())
-                        : addPassingValue(placeholder, statement, scan))
+                        : addFilterValues(placeholder, statement, scan))
             .toList();
     return placeholders.size() == cells.size()
         ? new StateSample(null, placeholders)
@@ -101,19 +106,46 @@ record RowSamples(Database database, RowKnowledge knowledge) {
     return new Row(cells);
   }
 
-  /** A guard that a fix adds must pass in some variant, or the requests do no work. */
-  private static Placeholder addPassingValue(
-      Placeholder placeholder, BoundStatement statement, BoundScan scan) {
+  /**
+   * Whether {@code scan} asks by name for unconstrained text that no statement of {@code run} tests.
+   * The code may compare it with a constant, which no sample would equal.
+   */
+  static boolean mayCompareText(BoundScan scan, String columnName, List<BoundStatement> run) {
+    Table.Column column = scan.table().getColumn(columnName);
+    return TEXT_TYPES.contains(column.type())
+        && column.constraints().isEmpty()
+        && !scan.table().isUnique(columnName)
+        && scan.scan().valueColumns().contains(columnName)
+        && run.stream()
+            .flatMap(statement -> statement.scans().stream())
+            .noneMatch(other -> other.table().equals(scan.table()) && other.scan().filterColumns().contains(columnName));
+  }
+
+  /**
+   * A guard that a fix adds must pass in some variant, or the requests do no work. It must also fail
+   * in one, which for an inequality takes its own operand.
+   */
+  private static Placeholder addFilterValues(Placeholder placeholder, BoundStatement statement, BoundScan scan) {
+    String column = placeholder.cell().field();
+    Stream<SqlValue> operands =
+        Stream.concat(
+                scan.conditions().stream().filter(condition -> condition.operator() == Condition.Operator.NOT_EQUAL),
+                scan.scan().alternatives().stream())
+            .filter(condition -> condition.column().equals(column))
+            .flatMap(condition -> condition.listValues(scan.statement()).stream())
+            .filter(RowSamples::hasText)
+            .limit(1);
     return new Placeholder(
         placeholder.cell(),
         Stream.concat(
-                Stream.of(
-                        Placeholders.satisfyFilter(scan, statement)
-                            .getValue(placeholder.cell().field()))
-                    .filter(value -> value.isKnown() && !value.isNull())
+                Stream.concat(Stream.of(Placeholders.satisfyFilter(scan, statement).getValue(column)).filter(RowSamples::hasText), operands)
                     .map(SqlValue::text),
                 placeholder.alternatives().stream())
             .distinct()
             .toList());
+  }
+
+  private static boolean hasText(SqlValue value) {
+    return value.isKnown() && !value.isNull();
   }
 }

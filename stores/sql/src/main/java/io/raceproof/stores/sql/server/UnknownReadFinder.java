@@ -37,6 +37,7 @@ final class UnknownReadFinder {
   private final GuardedCounters counters;
   private final RowSamples samples;
   private final List<UnknownRead> reads = new ArrayList<>();
+  private List<BoundStatement> runStatements = List.of();
   private Timeline runTimeline = new Timeline(List.of());
 
   UnknownReadFinder(Database database, RecordedState state, List<BoundStatement> recorded) {
@@ -52,6 +53,7 @@ final class UnknownReadFinder {
 
   List<UnknownRead> findUnknownReads(List<BoundStatement> run) throws SQLException {
     runTimeline = new Timeline(run);
+    runStatements = run;
     for (BoundStatement statement : run) {
       if (statement.requestKind().executesStatements()) {
         checkServer(statement);
@@ -74,6 +76,7 @@ final class UnknownReadFinder {
         }
       }
     }
+    reads.addAll(new SubqueryConflicts(database).listReads(run));
     return reads;
   }
 
@@ -449,7 +452,7 @@ final class UnknownReadFinder {
             placeholders,
             formatRecordedKey(scan, lookup.withDefaults(cells.get(0).row().getInitialRow())),
             /* mayBeNew= */ false,
-            samples.sampleCells(statement, scan, cells)));
+            isUnrecordedQuery(statement) && cells.stream().anyMatch(cell -> RowSamples.mayCompareText(scan, cell.column(), runStatements)) ? StateSample.NONE : samples.sampleCells(statement, scan, cells)));
   }
 
   private void addUnknownRows(BoundStatement statement, BoundScan scan) {
