@@ -30,7 +30,8 @@ class LoserCleanupTest {
     assertThat(CleanupScenarios.createPayments(failurePath).judgeAllInterleavings(true))
         .anyMatch(Judgment.Undecided.class::isInstance)
         .noneMatch(Judgment.Harmful.class::isInstance);
-    assertThat(judgeDeclared(failurePath, Kind.BUSINESS)).anyMatch(Judgment.Harmful.class::isInstance);
+    assertThat(judgeDeclared(failurePath, Kind.BUSINESS))
+        .anyMatch(Judgment.Harmful.class::isInstance);
     assertThat(judgeDeclared(failurePath, Kind.BOOKKEEPING))
         .hasOnlyElementsOfTypes(Judgment.Harmless.class, Judgment.Benign.class);
   }
@@ -42,7 +43,10 @@ class LoserCleanupTest {
         .hasOnlyElementsOfTypes(Judgment.Harmless.class, Judgment.Benign.class);
   }
 
-  private static List<Judgment> judgeDeclared(BiConsumer<ModelClient, String> failurePath, Kind kind) {
-    return CleanupScenarios.createPayments(failurePath).withResource("*", kind).judgeAllInterleavings(true);
+  private static List<Judgment> judgeDeclared(
+      BiConsumer<ModelClient, String> failurePath, Kind kind) {
+    return CleanupScenarios.createPayments(failurePath)
+        .withResource("*", kind)
+        .judgeAllInterleavings(true);
   }
 }

@@ -12,8 +12,9 @@ import java.util.Objects;
 /**
  * Races whose fixes read a column or a row that the racy build never touched. Arguments: the
  * service's port and the database's URL. {@code BUILD} is {@code fixed}, {@code broken} for fixes
- * that leave the race, {@code absent-row} for a lock that holds only while a row is absent, {@code tier-filter} or {@code tier-text} for one that exempts a tier, or
- * unset. In a statement, {@code @} stands for the scenario's table.
+ * that leave the race, {@code absent-row} for a lock that holds only while a row is absent, {@code
+ * tier-filter} or {@code tier-text} for one that exempts a tier, or unset. In a statement,
+ * {@code @} stands for the scenario's table.
  */
 public final class SqlFixScenarios {
   private static final long OVERLAP_MILLIS = 500;
@@ -81,9 +82,10 @@ public final class SqlFixScenarios {
   private void sellUnderConditionalLock() throws SQLException, InterruptedException {
     connection.setAutoCommit(false);
     if (BUILD.startsWith("tier-")) {
-      boolean exempt = BUILD.equals("tier-filter")
-          ? execute("SELECT id FROM @" + filter + " AND tier <> 'wholesale'").isEmpty()
-          : execute("SELECT tier FROM @" + filter).equals("wholesale");
+      boolean exempt =
+          BUILD.equals("tier-filter")
+              ? execute("SELECT id FROM @" + filter + " AND tier <> 'wholesale'").isEmpty()
+              : execute("SELECT tier FROM @" + filter).equals("wholesale");
       if (!exempt) {
         execute("SELECT id FROM @" + filter + " FOR UPDATE");
       }

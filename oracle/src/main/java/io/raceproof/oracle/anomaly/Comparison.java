@@ -156,7 +156,9 @@ public final class Comparison {
   private boolean changesSharedEntity(Cell cell, List<StepAccess> writes) {
     Set<String> ids = getInputs().collectIds(cell.resource());
     return cell.element() == null
-        && writes.stream().anyMatch(write -> write.getType() != AccessType.APPEND && isContentionStep(write.step()))
+        && writes.stream()
+            .anyMatch(
+                write -> write.getType() != AccessType.APPEND && isContentionStep(write.step()))
         && !ids.isEmpty()
         && Collections.disjoint(ids, getInputs().collectOwnWords(writes.get(0).getActor()));
   }

@@ -79,7 +79,8 @@ final class Clearance {
       return firstDoubt;
     }
     OverlappingCommands commands = new OverlappingCommands(context.seed());
-    Optional<Verdict.Inconclusive> overlap = runs.stream().flatMap(run -> commands.findDoubt(run).stream()).findFirst();
+    Optional<Verdict.Inconclusive> overlap =
+        runs.stream().flatMap(run -> commands.findDoubt(run).stream()).findFirst();
     if (overlap.isPresent()) {
       return overlap.get();
     }

@@ -24,7 +24,10 @@ record OverlappingCommands(Seed seed) {
         .filter(
             read ->
                 read.concurrentWrite() != null
-                    && mayOverlap(run.steps(), ids.indexOf(read.concurrentWrite()), ids.indexOf(read.command())))
+                    && mayOverlap(
+                        run.steps(),
+                        ids.indexOf(read.concurrentWrite()),
+                        ids.indexOf(read.command())))
         .findFirst()
         .map(read -> new Verdict.Inconclusive(read.reason(), read.remedy()));
   }

@@ -605,14 +605,18 @@ abstract class SeedingContract extends RecordingContract {
         "false | INSERT INTO stock (id, sku, quantity, reserved) SELECT 50, 'N#', 77, 0 WHERE NOT EXISTS (SELECT 1 FROM stock WHERE id = 50)",
         "false | INSERT INTO stock (id, sku, quantity, reserved) SELECT 5#, 'N#', 7#, 0 WHERE NOT EXISTS (SELECT 1 FROM stock WHERE quantity = 7#)"
       })
-  void reportsSubqueriesThatMayMissAConcurrentWrite(boolean unguarded, String template) throws IOException, SQLException {
+  void reportsSubqueriesThatMayMissAConcurrentWrite(boolean unguarded, String template)
+      throws IOException, SQLException {
     String[] statements = {template.replace('#', '1'), template.replace('#', '2')};
     Seed seed = deriveSeed(recordRequest(production, statements));
     List<Event> run = recordRequest(sandbox, statements);
 
     assertThat(seed.findUnknownReads(run))
         .filteredOn(read -> run.get(0).getId().equals(read.concurrentWrite()))
-        .hasSize(unguarded && sandbox.getTransactionIsolation() == Connection.TRANSACTION_READ_COMMITTED ? 1 : 0);
+        .hasSize(
+            unguarded && sandbox.getTransactionIsolation() == Connection.TRANSACTION_READ_COMMITTED
+                ? 1
+                : 0);
   }
 
   Seed deriveSeed(List<Event> recorded) throws IOException {

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param mayBeNew whether a fix may have introduced the state. False for the cells of a recorded
  *     row, because a schema does not show which columns production has filled.
  * @param sample what a rerun may try in place of the unknown state
- * @param concurrentWrite if not null, the state is known, but not what {@code command} does if the server runs it during this earlier command
+ * @param concurrentWrite if not null, the state is known, but not what {@code command} does if the
+ *     server runs it during this earlier command
  */
 public record UnknownRead(
     EventId command,
@@ -33,8 +34,27 @@ public record UnknownRead(
     boolean mayBeNew,
     StateSample sample,
     @Nullable EventId concurrentWrite) {
-  public UnknownRead(EventId command, Resource resource, boolean incidental, String reason, String remedy, List<Placeholder> placeholders, String rowKey, boolean mayBeNew, StateSample sample) {
-    this(command, resource, incidental, reason, remedy, placeholders, rowKey, mayBeNew, sample, null);
+  public UnknownRead(
+      EventId command,
+      Resource resource,
+      boolean incidental,
+      String reason,
+      String remedy,
+      List<Placeholder> placeholders,
+      String rowKey,
+      boolean mayBeNew,
+      StateSample sample) {
+    this(
+        command,
+        resource,
+        incidental,
+        reason,
+        remedy,
+        placeholders,
+        rowKey,
+        mayBeNew,
+        sample,
+        null);
   }
 
   public UnknownRead(

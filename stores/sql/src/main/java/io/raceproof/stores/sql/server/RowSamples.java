@@ -17,7 +17,8 @@ record RowSamples(Database database, RowKnowledge knowledge) {
   /** Above the serial numbers of a seed's own placeholders, and within a {@code SMALLINT}. */
   private static final int FIRST_SERIAL_NUMBER = 10_000;
 
-  private static final Set<Integer> TEXT_TYPES = Set.of(Types.CHAR, Types.VARCHAR, Types.LONGVARCHAR);
+  private static final Set<Integer> TEXT_TYPES =
+      Set.of(Types.CHAR, Types.VARCHAR, Types.LONGVARCHAR);
 
   /**
    * Returns no sample if one of {@code cells} belongs to a table without a key. A cell that a
@@ -107,8 +108,8 @@ record RowSamples(Database database, RowKnowledge knowledge) {
   }
 
   /**
-   * Whether {@code scan} asks by name for unconstrained text that no statement of {@code run} tests.
-   * The code may compare it with a constant, which no sample would equal.
+   * Whether {@code scan} asks by name for unconstrained text that no statement of {@code run}
+   * tests. The code may compare it with a constant, which no sample would equal.
    */
   static boolean mayCompareText(BoundScan scan, String columnName, List<BoundStatement> run) {
     Table.Column column = scan.table().getColumn(columnName);
@@ -118,18 +119,23 @@ record RowSamples(Database database, RowKnowledge knowledge) {
         && scan.scan().valueColumns().contains(columnName)
         && run.stream()
             .flatMap(statement -> statement.scans().stream())
-            .noneMatch(other -> other.table().equals(scan.table()) && other.scan().filterColumns().contains(columnName));
+            .noneMatch(
+                other ->
+                    other.table().equals(scan.table())
+                        && other.scan().filterColumns().contains(columnName));
   }
 
   /**
-   * A guard that a fix adds must pass in some variant, or the requests do no work. It must also fail
-   * in one, which for an inequality takes its own operand.
+   * A guard that a fix adds must pass in some variant, or the requests do no work. It must also
+   * fail in one, which for an inequality takes its own operand.
    */
-  private static Placeholder addFilterValues(Placeholder placeholder, BoundStatement statement, BoundScan scan) {
+  private static Placeholder addFilterValues(
+      Placeholder placeholder, BoundStatement statement, BoundScan scan) {
     String column = placeholder.cell().field();
     Stream<SqlValue> operands =
         Stream.concat(
-                scan.conditions().stream().filter(condition -> condition.operator() == Condition.Operator.NOT_EQUAL),
+                scan.conditions().stream()
+                    .filter(condition -> condition.operator() == Condition.Operator.NOT_EQUAL),
                 scan.scan().alternatives().stream())
             .filter(condition -> condition.column().equals(column))
             .flatMap(condition -> condition.listValues(scan.statement()).stream())
@@ -138,7 +144,10 @@ record RowSamples(Database database, RowKnowledge knowledge) {
     return new Placeholder(
         placeholder.cell(),
         Stream.concat(
-                Stream.concat(Stream.of(Placeholders.satisfyFilter(scan, statement).getValue(column)).filter(RowSamples::hasText), operands)
+                Stream.concat(
+                        Stream.of(Placeholders.satisfyFilter(scan, statement).getValue(column))
+                            .filter(RowSamples::hasText),
+                        operands)
                     .map(SqlValue::text),
                 placeholder.alternatives().stream())
             .distinct()

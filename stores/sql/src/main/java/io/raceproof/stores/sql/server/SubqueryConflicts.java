@@ -14,7 +14,8 @@ import java.util.List;
  */
 record SubqueryConflicts(Database database) {
   List<UnknownRead> listReads(List<BoundStatement> run) {
-    List<BoundStatement> writes = run.stream().filter(SubqueryConflicts::hasUnlockedSubquery).toList();
+    List<BoundStatement> writes =
+        run.stream().filter(SubqueryConflicts::hasUnlockedSubquery).toList();
     List<UnknownRead> reads = new ArrayList<>();
     for (int index = 0; index < writes.size(); index++) {
       BoundStatement later = writes.get(index);
@@ -57,10 +58,13 @@ record SubqueryConflicts(Database database) {
                     : scan.mayMatch(write.getTarget().getEqualities().selectIdentifiers())
                         && (model.kind() == Kind.DELETE
                             || model.assignments().stream()
-                                .anyMatch(assignment -> scan.scan().readsColumn(assignment.column()))));
+                                .anyMatch(
+                                    assignment -> scan.scan().readsColumn(assignment.column()))));
   }
 
-  /** Whether a unique key, or a filter that is evaluated again after a row lock, stops one write. */
+  /**
+   * Whether a unique key, or a filter that is evaluated again after a row lock, stops one write.
+   */
   private static boolean conflictOnRow(BoundStatement earlier, BoundStatement later) {
     BoundScan target = later.getTarget();
     StatementModel model = later.getModel();
@@ -70,11 +74,15 @@ record SubqueryConflicts(Database database) {
     if (model.kind().isInsert() || earlier.getModel().kind().isInsert()) {
       return model.kind() != Kind.UPSERT
           && earlier.listInsertedRows().stream()
-              .anyMatch(row -> later.listInsertedRows().stream().anyMatch(other -> target.table().isSameRow(row, other)));
+              .anyMatch(
+                  row ->
+                      later.listInsertedRows().stream()
+                          .anyMatch(other -> target.table().isSameRow(row, other)));
     }
     return target.getEqualities().equals(earlier.getTarget().getEqualities())
         && (model.kind() == Kind.DELETE
-            || target.conditions().stream().anyMatch(condition -> model.assignsColumn(condition.column())));
+            || target.conditions().stream()
+                .anyMatch(condition -> model.assignsColumn(condition.column())));
   }
 
   private UnknownRead createRead(BoundStatement earlier, BoundStatement later) {

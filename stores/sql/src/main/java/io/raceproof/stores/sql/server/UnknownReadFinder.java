@@ -452,7 +452,12 @@ final class UnknownReadFinder {
             placeholders,
             formatRecordedKey(scan, lookup.withDefaults(cells.get(0).row().getInitialRow())),
             /* mayBeNew= */ false,
-            isUnrecordedQuery(statement) && cells.stream().anyMatch(cell -> RowSamples.mayCompareText(scan, cell.column(), runStatements)) ? StateSample.NONE : samples.sampleCells(statement, scan, cells)));
+            isUnrecordedQuery(statement)
+                    && cells.stream()
+                        .anyMatch(
+                            cell -> RowSamples.mayCompareText(scan, cell.column(), runStatements))
+                ? StateSample.NONE
+                : samples.sampleCells(statement, scan, cells)));
   }
 
   private void addUnknownRows(BoundStatement statement, BoundScan scan) {
