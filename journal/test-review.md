@@ -74,3 +74,37 @@ A second reviewer, also a model, read these changes and did not rerun them.
 | `HiddenAmountTest`, `FidelityIT`, `PrivacyIT` | As reviewed above |
 
 The other changes since 79ac6e69 add tests or change helpers.
+
+## Changes up to 6ea515db
+
+A third reviewer, also a model and the author of none of these changes, read the diffs and did not rerun them. Each of T3 to T8 and T10 to T16 has a verdict above.
+The first six rows cover the changes since 79ac6e69, and the others those since c1c7ddc5.
+
+| Test | Verdict |
+|---|---|
+| `RabbitScenarios` | Stricter: two more twins. The earlier queues keep their consumers, prefetch count and acknowledgements |
+| `SilenceAnnouncerTest` | Stricter: the old test keeps its assertions, and a new one has a slow clock |
+| `RaftCluster` | As strict: the same timeouts, with helpers for joining nodes and erasure |
+| `PromiseChecker` | Stricter: no race is exempt after a double loss |
+| `FaultInjector` | As strict: the same faults. It no longer records that exemption |
+| `CallPathIT` | Stricter: the same JVM options, and a test of retransformation |
+| `IntroducedStateTest` | [Deliberate](bug-column-default.md): the flag is now necessary, not sufficient. Four rows keep their results, the fifth had pinned the bug, and one is new |
+| `ConstraintContract` | Unchanged since c1c7ddc5, which only formatted it |
+| `AllPairsReference` | Stricter: fewer pairs may be pruned. But it calls the product's `Increment.mayDecide`, so it cannot detect an error there |
+| `CheckedIncrementTest` | [Stricter](bug-increment-result.md): another amount at one site now needs a witness. Equal amounts and other fields must still have none |
+| `EndpointTreeTest`, `HotKeyBacklogTest`, `FidelityTest`, `ToleratedRaceTest`, `SchemaChangesTest`, `SqlFixRerunIT`, `RerunIT`, `ConcurrencyIT`, `AccessControlTest` | Stricter: all earlier inputs and expectations remain. The new known bugs have rows in the README |
+| `SeedInstantsTest` | As strict: its helper parses a template and reports one updated row, with the same expectations |
+| `ExpiringDataTest`, `StaleAnswerTest` | Stricter: the charged bid and the unchecked booking must now be reported. New scenarios take over their earlier assertions |
+| `ModelClient`, `ModelLaboratory`, `ModelScenario` | As strict: steps differ only inside the new locked sections |
+| The cases `shifts`, `callee-delay`, `lambda-renumbering`, `sql-fix-matrix`, `bookkeeping-other-key` | As strict: a new column, a renamed handler, other block markers, one more wrong fix, and an extracted function |
+| The cases `handoff_scheduled`, `youngindex`, `postgres_young_index` | Stricter: they left the open groups |
+
+The other changes in this range only add tests. The reviewer also compared `cases/` with the testers' originals: the groups, the Python files, and the Java files by token.
+Every original case is still in a group.
+
+| Difference | Verdict | Restored |
+|---|---|---|
+| With `--old-product`, the operator harness compared only a candidate's traces | Loose: an upgrade could change the witness unnoticed | It compares the whole candidate, with an empty default for `omissions`. `rolling-survey` passed that check after each of its four upgrades, and was stopped before its final reruns |
+| `alarms` omitted `youngindex` from `all` | Loose: it ran only alone, without the load of the other flows | By 409db34c |
+| `removed-repair` and incidents 11 and 23 moved to `open/undecided` | Declared, with the same criteria. But an open group passes on any verdict, so a wrong clearance there goes unnoticed | |
+| `timedout` no longer passes by being uncleared | Stricter | |
