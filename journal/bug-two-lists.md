@@ -3,6 +3,9 @@
 - **Found by** the project's own documents. The missed races' tester, a model, showed it.
 - **Shown by** two payouts that push a payee and an amount onto two lists. Each payee gets the other's amount.
 - **Cause.** Pruning, `Commutativity` and the schedule search take two appends for commutative, and the oracle ignores the order of elements.
-- **Still open, and not attempted.** Changing pruning alone would refute the race. A fix must also reverse the appends, and find a reader whose effects
+- **Fix.** Pruning pairs two appends of one site whose order is the reverse of their requests' start order. Opposite orders on two lists imply that on one of them.
+  `ParallelLists` makes such a witness `inconclusive` if both requests append to a second list, and `bookkeeping` clears it.
+- **Cost.** A busy queue gets a `refuted` finding, which needs no run. Two unrelated logs, or two lists under one lock, are `inconclusive` until declared.
+- **Still open.** The race is not reported, and appends from two different sites have no finding. A proof must reverse the appends, and find a reader whose effects
   have arguments that they have after no serial order.
-- **Test.** The group `open/no-finding`, which is expected to fail.
+- **Test.** `ReorderedAppendTest` and `ParallelListsTest`. `AllPairsReference` has the new rule. The group `open/no-finding` is expected to fail.

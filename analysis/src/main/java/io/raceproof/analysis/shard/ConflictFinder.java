@@ -278,7 +278,8 @@ final class ConflictFinder {
     Participant other = recent != null ? recent : partners.loadParticipant(otherIndex);
     if (current.isSubsumed(other.access())
         || other.isSubsumed(current.access())
-        || isCommutative(current, other)) {
+        || (isCommutative(current, other)
+            && !areReorderedAppends(current.access(), other.access()))) {
       return;
     }
     consumer.accept(createConflict(current, other, relation));
@@ -320,6 +321,20 @@ final class ConflictFinder {
     return (left.access().type() == AccessType.INCREMENT
             && right.access().type() == AccessType.INCREMENT)
         || (isQueueOperation(left.access()) && isQueueOperation(right.access()));
+  }
+
+  /**
+   * Whether one site appends against the start order of two requests. If they append to two lists
+   * in opposite orders, that holds on one of the lists. The rows of a table have no order.
+   */
+  private static boolean areReorderedAppends(AccessRecord left, AccessRecord right) {
+    return left.type() == AccessType.APPEND
+        && right.type() == AccessType.APPEND
+        && left.site().codeId() == right.site().codeId()
+        && !left.site().derivedValues()
+        && Long.signum(left.position().traceStartMicros() - right.position().traceStartMicros())
+                * Long.signum(left.position().endMicros() - right.position().endMicros())
+            < 0;
   }
 
   /** An access by a root entry is the pop that delivered its message. */

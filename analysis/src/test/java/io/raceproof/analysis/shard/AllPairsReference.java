@@ -118,7 +118,11 @@ final class AllPairsReference {
 
   private static boolean isCommutative(Side earlier, Side later) {
     AccessType type = earlier.access.type();
-    return (type == AccessType.INCREMENT || type == AccessType.APPEND)
+    boolean reordered =
+        earlier.access.site().codeId() == later.access.site().codeId()
+            && later.access.position().traceStartMicros()
+                < earlier.access.position().traceStartMicros();
+    return (type == AccessType.INCREMENT || (type == AccessType.APPEND && !reordered))
         && later.access.type() == type
         && !hasCheck(earlier)
         && !hasCheck(later);

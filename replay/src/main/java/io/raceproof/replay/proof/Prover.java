@@ -249,7 +249,7 @@ public final class Prover {
     Verdict verdict = ORDERED;
     if (!pair || !rulesOutHarm(plan, new OutsideOrder(plan))) {
       if (pair && rerunProof == null && doActorsCommute(plan)) {
-        return COMMUTING;
+        return new ParallelLists(plan, readers).findDoubt().orElse(COMMUTING);
       }
       if (anomalous) {
         // An anomaly is often a harm, whose proof would wait for a second start.

@@ -164,11 +164,15 @@ public final class TraceBuilder {
 
   /** Adds one batch of {@code commands}, each with the reply 0. */
   public TraceBuilder addRedisBatch(long micros, String... commands) {
+    return addRedisBatch(micros, 0, commands);
+  }
+
+  public TraceBuilder addRedisBatch(long micros, long reply, String... commands) {
     return addRedisEvent(
         micros,
         new RedisRequest(
             Stream.of(commands).map(TraceBuilder::parseCommand).toList(), true, List.of()),
-        new RedisValue.Array(Collections.nCopies(commands.length, new RedisValue.Int(0))));
+        new RedisValue.Array(Collections.nCopies(commands.length, new RedisValue.Int(reply))));
   }
 
   private TraceBuilder addRedisEvent(long micros, RedisRequest request, RedisValue reply) {
