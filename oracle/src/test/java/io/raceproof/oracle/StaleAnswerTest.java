@@ -23,6 +23,7 @@ class StaleAnswerTest {
   static Stream<ModelScenario> streamRaces() {
     return Stream.of(
         createAnonymousBooking(),
+        createUncheckedBooking(),
         createSettlement(DIFFERENT_USERS, 1),
         createSettlement(SAME_USER, 100),
         createSettlement(DIFFERENT_USERS, 100)
@@ -65,8 +66,11 @@ class StaleAnswerTest {
   }
 
   @Test
-  void reportsALostClaimThatTheAnswerConfirms() {
-    assertThat(createUncheckedBooking().judgeAllInterleavings(true))
+  void reportsALostClaimOnABusinessKeyIfTheAnswerNamesTheLoser() {
+    assertThat(
+            createUncheckedBooking()
+                .withResource("seat:*", ResourceDeclaration.Kind.BUSINESS)
+                .judgeAllInterleavings(true))
         .anyMatch(Judgment.Harmful.class::isInstance);
   }
 

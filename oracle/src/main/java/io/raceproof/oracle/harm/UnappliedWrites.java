@@ -13,7 +13,6 @@ import io.raceproof.protocol.config.ResourceDeclaration;
 import java.math.BigDecimal;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -26,7 +25,7 @@ import java.util.function.Function;
  * @param raw the comparison with nothing masked
  */
 public record UnappliedWrites(Comparison raw) {
-  /** {@code prover} judges a lost claim that the answer confirms, or whose key is business data. */
+  /** {@code prover} judges a lost claim on a key that is declared as business data. */
   public Optional<Judgment> judgeDifference(Function<Violation, Judgment> prover) {
     for (int actor : raw.listActors()) {
       List<Cell> cells = listUnappliedCells(actor);
@@ -182,27 +181,13 @@ public record UnappliedWrites(Comparison raw) {
             raw.getInputs().collectOwnWords(actor), raw.getSoloRun(actor).collectWords(cell));
   }
 
-  /**
-   * Whether the answer holds the actor's own value, which it returns in a serial order only if that
-   * value is stored.
-   */
-  private boolean confirmsLostClaim(int actor, Cell cell) {
-    Set<String> words = new HashSet<>(raw.getInputs().collectOwnWords(actor));
-    words.retainAll(raw.getSoloRun(actor).collectWords(cell));
-    words.retainAll(collectAnswerWords(raw.getSuspect(), actor));
-    return !words.isEmpty()
-        && raw.streamFullRuns()
-            .filter(serial -> !writesCell(serial, actor, cell))
-            .noneMatch(serial -> collectAnswerWords(serial, actor).containsAll(words));
-  }
-
   private Judgment judgeCell(int actor, Cell cell, Function<Violation, Judgment> prover) {
     String difference =
         " answers as if it ran alone, although its write to "
             + Phrases.describeCell(cell)
             + " does not apply";
     boolean provable = ignoresResult(actor) && losesClaim(actor, cell);
-    if (!provable || !(raw.getContext().isBusiness(cell) || confirmsLostClaim(actor, cell))) {
+    if (!provable || !raw.getContext().isBusiness(cell)) {
       return new Judgment.Undecided(
           "A request" + difference + ", and no experiment shows whether that matters",
           provable ? Remedies.declareCell(raw, cell) : Remedies.declareHarmless(raw, cell));
