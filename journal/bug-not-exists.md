@@ -7,4 +7,4 @@
   a compare-and-set or the server's default isolation level stops one. `OverlappingCommands` then withholds a clearance, unless a conflict between the two steps orders them.
 - **Still open.** The race is `inconclusive`. A proof needs a gated commit that the recording lacks, which would shift the labels of all later steps. That was not attempted.
 - **Cost.** Such a statement is also `inconclusive` under a guard that the accesses do not show, such as a monitor or a session's own isolation level.
-- **Test.** `SeedingContract.reportsSubqueriesThatMayMissAConcurrentWrite`, and the groups `cleared/subquery`, `cleared/guarded-subquery` and `open/subquery`.
+- **Test.** `SeedingContract.reportsSubqueriesThatMayMissAConcurrentWrite`, and the groups `cleared/subquery` and `open/subquery`.
