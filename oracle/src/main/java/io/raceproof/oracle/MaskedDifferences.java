@@ -15,6 +15,7 @@ import io.raceproof.oracle.outcome.StepAccess;
 import io.raceproof.oracle.outcome.Tokens;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.config.ResourceDeclaration;
+import io.raceproof.protocol.finding.Severity;
 import io.raceproof.protocol.run.Perturbation;
 import java.util.Comparator;
 import java.util.List;
@@ -32,14 +33,41 @@ import java.util.stream.Stream;
 record MaskedDifferences(Comparison raw, HiddenDifferences.Prover prover) {
   Optional<Judgment> judgeDifference() {
     return Stream.concat(
-            new LostExtensions(raw).streamThresholds().map(NoiseLabel::ofTimesAfter),
-            findSharedId().stream().map(NoiseLabel::ofId))
-        .map(prover::judgeLabeled)
+            new LostExtensions(raw)
+                .streamThresholds()
+                .map(NoiseLabel::ofTimesAfter)
+                .map(prover::judgeLabeled),
+            findSharedId().stream().map(this::judgeSharedId))
         .filter(
             judgment ->
                 judgment instanceof Judgment.Harmful || judgment instanceof Judgment.Undecided)
         .findFirst()
         .or(this::findMixedValues);
+  }
+
+  /**
+   * Both requests may mean to copy the current id, such as a revision, unless that changes a
+   * decision.
+   */
+  private Judgment judgeSharedId(String id) {
+    Judgment judgment = prover.judgeLabeled(NoiseLabel.ofId(id));
+    if (judgment instanceof Judgment.Harmful harmful
+        && harmful.diagnosis().severity() == Severity.LOW) {
+      Observation suspect = raw.getSuspect();
+      Cell copy =
+          suspect
+              .streamCells()
+              .filter(cell -> suspect.collectWords(cell).contains(id))
+              .max(
+                  Comparator.comparingInt(
+                      cell ->
+                          suspect.streamWrites(cell).mapToInt(StepAccess::index).max().orElse(-1)))
+              .orElseThrow();
+      return new Judgment.Undecided(
+          harmful.diagnosis().summary() + ", but the requests may only copy the current value",
+          Remedies.declareCell(raw, copy));
+    }
+    return judgment;
   }
 
   /** A time, or the name of a thread or process, identifies nothing that a client holds. */

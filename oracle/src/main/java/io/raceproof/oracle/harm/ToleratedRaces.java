@@ -3,10 +3,12 @@ package io.raceproof.oracle.harm;
 import io.raceproof.oracle.Judgment;
 import io.raceproof.oracle.anomaly.Comparison;
 import io.raceproof.oracle.anomaly.Phrases;
+import io.raceproof.oracle.anomaly.RepeatedCompletion;
 import io.raceproof.oracle.consequence.AbsorbingReaders;
 import io.raceproof.oracle.consequence.Convergence;
 import io.raceproof.oracle.consequence.SplitEffects;
 import io.raceproof.oracle.outcome.Cell;
+import io.raceproof.protocol.event.AccessType;
 import java.util.List;
 import java.util.Optional;
 
@@ -18,6 +20,7 @@ public record ToleratedRaces(Comparison comparison, Violation violation) {
       return findCooldownWithEffects();
     }
     return describeAddedRecords(consequential)
+        .or(this::describeRollback)
         .or(this::describeCooldown)
         .or(this::describeAbsorption)
         .or(this::describeRotation)
@@ -113,6 +116,24 @@ public record ToleratedRaces(Comparison comparison, Violation violation) {
                         || violation.kind() == Violation.Kind.REPEATED_EFFECT)
                     && new SurplusWrites(wins).haveSeparateIntents()
                     && wins.refusals().stream().anyMatch(Refusal::endsAlikeAfterLapse));
+  }
+
+  /** Repeated work that changes an input of its own check may offset what the request wrote. */
+  private Optional<String> describeRollback() {
+    return violation.cells().stream()
+        .filter(new RepeatedCompletion(comparison)::writesCell)
+        .filter(
+            cell ->
+                comparison
+                    .streamActors()
+                    .flatMap(actor -> comparison.getSoloRun(actor).streamAccesses())
+                    .anyMatch(
+                        read ->
+                            read.getType() == AccessType.READ
+                                && comparison.haveSamePattern(
+                                    read.getKey(), comparison.findConcreteKey(cell))))
+        .findFirst()
+        .map(cell -> "each request may thereby roll back its own write");
   }
 
   private Optional<String> describeAbsorption() {
