@@ -17,6 +17,8 @@ class LockedStepsTest {
     "unrecordedSettlement, true, true",
     "numbers, true, false",
     "numbers, false, true",
+    "summedNumbers, true, false",
+    "summedNumbers, false, true",
     "promotions, true, false",
     "staleDeposit, true, true"
   })
@@ -28,6 +30,7 @@ class LockedStepsTest {
           case "settlement" -> (client, amount) -> shop.settleAccount(client, amount, 1);
           case "unrecordedSettlement" -> (client, amount) -> shop.settleAccount(client, amount, 0);
           case "numbers" -> shop::drawNumbers;
+          case "summedNumbers" -> shop::sumNumbers;
           case "promotions" -> shop::applyPromotions;
           default -> shop::depositOnStaleBalance;
         };
@@ -69,6 +72,10 @@ class LockedStepsTest {
 
     long drawNumbers(ModelClient client, long amount) {
       return amount * drawNumber(client, "first:c7") * drawNumber(client, "second:c7");
+    }
+
+    long sumNumbers(ModelClient client, long amount) {
+      return amount + 10 * drawNumber(client, "first:c7") + drawNumber(client, "second:c7");
     }
 
     long applyPromotions(ModelClient client, long amount) {

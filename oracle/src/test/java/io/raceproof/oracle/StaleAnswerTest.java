@@ -13,6 +13,7 @@ import static io.raceproof.oracle.StaleAnswerScenarios.createUncheckedBooking;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.config.ResourceDeclaration;
+import io.raceproof.testsupport.KnownBug;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,6 +64,13 @@ class StaleAnswerTest {
         .allMatch(
             judgment ->
                 judgment instanceof Judgment.Harmless || judgment instanceof Judgment.Benign);
+  }
+
+  @Test
+  @KnownBug("stale-answers")
+  void reportsALostClaimThatTheAnswerConfirms() {
+    assertThat(createUncheckedBooking().judgeAllInterleavings(true))
+        .anyMatch(Judgment.Harmful.class::isInstance);
   }
 
   @Test

@@ -4,12 +4,13 @@ import io.raceproof.protocol.batch.AccessRecord;
 import io.raceproof.protocol.batch.AccessSite;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.EventId;
-import io.raceproof.protocol.event.Increment;
+import io.raceproof.protocol.event.ValueSummary;
 import io.raceproof.protocol.witness.Witness;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -135,9 +136,23 @@ final class AllPairsReference {
                 check.type() != side.access.type()
                     || (check.type() == AccessType.INCREMENT
                         && (check.site().siteId() != side.access.site().siteId()
-                            || new Increment(check.before(), check.after())
-                                .mayDecide(
-                                    new Increment(side.access.before(), side.access.after())))
+                            || (!check.after().equals(ValueSummary.UNKNOWN) && !isLoop(check, side.access)))
                         && check.overlapsField(side.access)));
+  }
+
+  /** Whether two increments are known to have equal amounts. */
+  private static boolean isLoop(AccessRecord first, AccessRecord second) {
+    return findAmount(first).isPresent() && findAmount(first).equals(findAmount(second));
+  }
+
+  private static OptionalLong findAmount(AccessRecord increment) {
+    if (increment.after().kind() != ValueSummary.Kind.NUMBER) {
+      return OptionalLong.empty();
+    }
+    return switch (increment.before().kind()) {
+      case ABSENT -> OptionalLong.of(increment.after().number());
+      case NUMBER -> OptionalLong.of(increment.after().number() - increment.before().number());
+      case UNKNOWN, DOCUMENT, OPAQUE -> OptionalLong.empty();
+    };
   }
 }

@@ -21,6 +21,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -75,6 +76,32 @@ class ArrivalOrderTest {
     assertThat(history.witnesses)
         .allMatch(reference::isConflicting)
         .allMatch(witness -> witness.missingEvidence().isEmpty());
+  }
+
+  /** The generated requests never repeat a site. */
+  @ParameterizedTest
+  @CsvSource({
+    "10, 15, 15, 20, false",
+    "absent, 5, 5, 10, false",
+    "10, 15, 15, 10, true",
+    "10, 15, 15, 21, true",
+    "absent, 5, 5, 11, true",
+    "unknown, 5, 5, 10, true",
+    "0, 5, unknown, 5, true",
+    "unknown, 5, unknown, 5, true",
+    "unknown, unknown, 5, 11, false"
+  })
+  void twoIncrementsAtOneSiteHaveTheClassesOfTheReference(
+      String firstBefore, String firstAfter, String secondBefore, String secondAfter, boolean expectsClass) {
+    for (long offset = 0; offset < 2; offset++) {
+      Request request = history.startRequest(KEY, 0);
+      request.addAccess(WRITE_SITE, AccessType.INCREMENT, 10 + offset, parseValue(firstBefore), parseValue(firstAfter));
+      request.addAccess(WRITE_SITE, AccessType.INCREMENT, 50 + offset, parseValue(secondBefore), parseValue(secondAfter));
+    }
+    AllPairsReference reference = new AllPairsReference(history.accesses);
+
+    assertThat(reference.classes).hasSize(expectsClass ? 1 : 0);
+    assertThat(reference.getClasses(history.runShard())).isEqualTo(reference.classes);
   }
 
   @ParameterizedTest
@@ -190,6 +217,14 @@ class ArrivalOrderTest {
             witness ->
                 witness.anomaly() != Anomaly.NONE
                     && witness.signature().equals(Signature.of(7, WRITE_SITE, 3)));
+  }
+
+  private static ValueSummary parseValue(String text) {
+    return switch (text) {
+      case "unknown" -> ValueSummary.UNKNOWN;
+      case "absent" -> ValueSummary.ABSENT;
+      default -> ValueSummary.ofNumber(Long.parseLong(text));
+    };
   }
 
   private static Set<List<Object>> listClassKeys(List<Witness> witnesses) {

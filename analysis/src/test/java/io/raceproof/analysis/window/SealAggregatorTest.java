@@ -184,6 +184,44 @@ class SealAggregatorTest {
         .noneMatch(defect -> defect.ids().contains(KEY_HASH + 1));
   }
 
+  @Test
+  void listedAccessStaysIncompleteIfTheNextBatchIsMissing() {
+    addBatchesInFlight(30, new Seal.InFlightAccess(KEY_HASH, 104 * SECOND));
+    addBatches(32, 40);
+    assertEvidence(judgeSecond(104, PATTERN_ID, 141), Cause.MISSING_BATCH, 31, 31);
+  }
+
+  @Test
+  void listedAccessIsNotLateAtTheInFlightLimit() {
+    addBatchesInFlight(77, new Seal.InFlightAccess(KEY_HASH, 104 * SECOND));
+    addBatches(78, 78);
+    assertThat(judgeSecond(104, PATTERN_ID, 179).state()).isEqualTo(State.COMPLETE);
+  }
+
+  /** Batches 4 through 30 list the access, and batch 31 holds its event. */
+  @Test
+  void anyLateOrMissingBatchOfAListedAccessMakesItsWindowIncomplete() {
+    List<Seal.InFlightAccess> listed = List.of(new Seal.InFlightAccess(KEY_HASH, 104 * SECOND));
+    for (Cause cause : List.of(Cause.LATE_BATCH, Cause.MISSING_BATCH)) {
+      for (long faultySequence = 4; faultySequence <= 31; faultySequence++) {
+        SealAggregator aggregator = createAggregator();
+        for (long sequence = 0; sequence <= 60; sequence++) {
+          Seal seal = new Seal((101 + sequence) * SECOND, sequence >= 4 && sequence <= 30 ? listed : List.of(), false);
+          BatchReceipt receipt = createReceipt(sequence, seal, List.of());
+          if (sequence != faultySequence) {
+            aggregator.addReceipt(receipt);
+          } else if (cause == Cause.LATE_BATCH) {
+            aggregator.addReceipt(new BatchReceipt(receipt.header(), seal.throughMicros() + 15 * SECOND, Set.of()));
+          }
+        }
+        assertEvidence(
+            new WindowView(aggregator.getCoverage(0, 161 * SECOND), 146 * SECOND)
+                .judgeWindows(104 * SECOND, 104 * SECOND, defect -> defect.affectsResource(PATTERN_ID, KEY_HASH)),
+            cause, faultySequence, faultySequence);
+      }
+    }
+  }
+
   private void addBatchesInFlight(long lastSequence, Seal.InFlightAccess... accesses) {
     for (long sequence = 0; sequence <= lastSequence; sequence++) {
       long throughMicros = (101 + sequence) * SECOND;
