@@ -108,3 +108,28 @@ Every original case is still in a group.
 | `alarms` omitted `youngindex` from `all` | Loose: it ran only alone, without the load of the other flows | By 409db34c |
 | `removed-repair` and incidents 11 and 23 moved to `open/undecided` | Declared, with the same criteria. But an open group passes on any verdict, so a wrong clearance there goes unnoticed | |
 | `timedout` no longer passes by being uncleared | Stricter | |
+
+## Changes up to c38c30d2
+
+A fourth reviewer, also a model and the author of none of these changes, read the diffs since 6ea515db. It ran only the unit tests that it changed.
+
+| Test | Verdict | Restored |
+|---|---|---|
+| `LockedStepsTest` | Loose: a product of two drawn numbers replaced their sum | Both are tested, and pass |
+| `StaleAnswerTest` | Loose: an [undone fix](bug-unapplied-write.md) removed the test that the unchecked booking is reported without a declaration | As the known bug `stale-answers` |
+| `AllPairsReference` | Stricter: reordered appends need a witness | |
+| `AbsentCalleeTest` | Stricter: the wider exclusion covers only two new replies, which have their own test | |
+| `alarms/young-index` | As strict: it is judged after a retry, and `alarms/core` now runs the case without one | |
+| `secret_slow_code`, `largerow`, `handoff_super`, `handoff_peek`, `handoff_netty` | Stricter: they left the open groups | |
+| `open/row-lock` | As strict: `guard/ordinary` still runs the same command and must pass | |
+| The operator harness, `mixed-agents-mariadb` | Stricter: whole candidates are compared, and a new open case accepts no alert | |
+| `SqlFixRerunIT`, `ConcurrencyIT`, `ProtobufMessagesTest` and their applications | Stricter: all earlier inputs and expectations remain | |
+| `ExitWaitIT`, `ExampleServiceTest`, `ReplicatedBlobStoreTest`, `EmitterSessionTest`, `SilenceAnnouncerTest`, `TestLeader`, `TraceBuilder` | As strict: helpers were extracted or gained parameters, with the earlier values | |
+
+The other changes in this range only add tests. The reviewer also checked three rules, and saw a new test fail on a mutation of each.
+
+| Rule | Verdict |
+|---|---|
+| `Increment.mayDecide` | `AllPairsReference` now states the rule itself. No generated request repeats a site, so none had reached it. Nine cases in `ArrivalOrderTest` do |
+| `Seal.getDueMicros` (f94c169c) | It cannot complete a window that lacks an event: unsealed time and missing batches still count from the access's start. `SealAggregatorTest` loses or delays each batch that lists or holds the access. But it narrows "late": a listed access can be reported up to 60 s after its window's deadline. Past 21 s, pruning may miss its partner although the window is complete. The manual now says both |
+| `NoiseMask` (f67df9da) | Accepted, with `NoiseMaskTest`: a timestamp's date is compared although its time varies. From reading, not reproduced: with a database's real clock, midnight between the serial runs and the others looks like a difference. The checker may then reject a true proof, or miss that a serial order has the suspect's outcome |

@@ -136,7 +136,8 @@ final class AllPairsReference {
                 check.type() != side.access.type()
                     || (check.type() == AccessType.INCREMENT
                         && (check.site().siteId() != side.access.site().siteId()
-                            || (!check.after().equals(ValueSummary.UNKNOWN) && !isLoop(check, side.access)))
+                            || (!check.after().equals(ValueSummary.UNKNOWN)
+                                && !isLoop(check, side.access)))
                         && check.overlapsField(side.access)));
   }
 

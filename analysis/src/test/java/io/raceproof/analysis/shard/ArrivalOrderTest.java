@@ -92,11 +92,25 @@ class ArrivalOrderTest {
     "unknown, unknown, 5, 11, false"
   })
   void twoIncrementsAtOneSiteHaveTheClassesOfTheReference(
-      String firstBefore, String firstAfter, String secondBefore, String secondAfter, boolean expectsClass) {
+      String firstBefore,
+      String firstAfter,
+      String secondBefore,
+      String secondAfter,
+      boolean expectsClass) {
     for (long offset = 0; offset < 2; offset++) {
       Request request = history.startRequest(KEY, 0);
-      request.addAccess(WRITE_SITE, AccessType.INCREMENT, 10 + offset, parseValue(firstBefore), parseValue(firstAfter));
-      request.addAccess(WRITE_SITE, AccessType.INCREMENT, 50 + offset, parseValue(secondBefore), parseValue(secondAfter));
+      request.addAccess(
+          WRITE_SITE,
+          AccessType.INCREMENT,
+          10 + offset,
+          parseValue(firstBefore),
+          parseValue(firstAfter));
+      request.addAccess(
+          WRITE_SITE,
+          AccessType.INCREMENT,
+          50 + offset,
+          parseValue(secondBefore),
+          parseValue(secondAfter));
     }
     AllPairsReference reference = new AllPairsReference(history.accesses);
 

@@ -206,18 +206,28 @@ class SealAggregatorTest {
       for (long faultySequence = 4; faultySequence <= 31; faultySequence++) {
         SealAggregator aggregator = createAggregator();
         for (long sequence = 0; sequence <= 60; sequence++) {
-          Seal seal = new Seal((101 + sequence) * SECOND, sequence >= 4 && sequence <= 30 ? listed : List.of(), false);
+          Seal seal =
+              new Seal(
+                  (101 + sequence) * SECOND,
+                  sequence >= 4 && sequence <= 30 ? listed : List.of(),
+                  false);
           BatchReceipt receipt = createReceipt(sequence, seal, List.of());
           if (sequence != faultySequence) {
             aggregator.addReceipt(receipt);
           } else if (cause == Cause.LATE_BATCH) {
-            aggregator.addReceipt(new BatchReceipt(receipt.header(), seal.throughMicros() + 15 * SECOND, Set.of()));
+            aggregator.addReceipt(
+                new BatchReceipt(receipt.header(), seal.throughMicros() + 15 * SECOND, Set.of()));
           }
         }
         assertEvidence(
             new WindowView(aggregator.getCoverage(0, 161 * SECOND), 146 * SECOND)
-                .judgeWindows(104 * SECOND, 104 * SECOND, defect -> defect.affectsResource(PATTERN_ID, KEY_HASH)),
-            cause, faultySequence, faultySequence);
+                .judgeWindows(
+                    104 * SECOND,
+                    104 * SECOND,
+                    defect -> defect.affectsResource(PATTERN_ID, KEY_HASH)),
+            cause,
+            faultySequence,
+            faultySequence);
       }
     }
   }
