@@ -4,4 +4,4 @@
 - **Cause.** The disk probe overwrote an existing byte, and only its duration counted. The Raft log is preallocated, so only blobs failed. A collector's hung disk was not checked.
 - **Fix.** The probe allocates a block and requires 1 MiB of free space. Its failure, and a collector's append of over 15 s, fail `/readyz` and raise an alert.
 - **Cost.** None measured. A collector with a full log stays ready, because all logs fill together and their API must stay reachable. It has its own alert.
-- **Test.** `DiskMonitorTest.voterIsNotReadyWhileWritesFail`, `NodeAlertsTest.failingDiskRaisesAnAlert`, `StoredDataTest.collectorNoticesThatItsDiskHangs`.
+- **Test.** `DiskMonitorTest.voterIsNotReadyWhileWritesFail`, `NodeAlertsTest.failingDiskRaisesAnAlert`, `StoredDataTest.collectorNoticesThatItsDiskHangs`, and the group `storage/full-disk`.

@@ -8,4 +8,6 @@
 - **Rejected.** Giving the sandbox the key, or recording a keyed digest of clear values, would decide it exactly, but lets the cluster link tokens to originals.
 - **Cost.** Up to four more replays of such a harm. A predicted race under two different locks whose names form such a pair is `inconclusive` until production shows it.
 - **Not covered.** Two such values that each guard the data alone, a value that each request spells differently, and a token from an `Any` of an unknown type. Reruns of bundles skip the experiment.
+- **Still open** (`redacted-lock`). The group `open/redacted-lock` gets a false `high` report for a lock name that joins two redacted values, and for one that drops the dashes of a redacted value.
+  The experiment equates one pair at a time, and only values of one format. No fix was tried. Dashes in the clear value, and an unknown `Any` whose caller is replayed too, are `refuted` (`secrets/redacted-lock`).
 - **Tests.** `TokenAliasesTest`, and the group `secrets/redacted-keys`.

@@ -4,4 +4,4 @@
 - **Cause.** Only the key of the signature's first occurrence was matched.
 - **Fix.** A signature keeps the keys of its inconclusive replays and lists them as resources. All must be suppressed.
 - **Cost.** One key per job and up to eight per signature in the controllers' state. Past eight, the alphabetical median is dropped, which is exact for one prefix pattern.
-- **Test.** `ReportSamplingTest.inconclusiveFindingIsSuppressedOnlyIfEachUndecidedKeyIs`.
+- **Test.** `ReportSamplingTest.inconclusiveFindingIsSuppressedOnlyIfEachUndecidedKeyIs`, and the group `storage/suppressed-question`.

@@ -1,11 +1,12 @@
 """gRPC calls with Protocol Buffers messages: secrets in each field type, and deposits packed in an Any."""
 import struct
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 
 from cases_jobs import MEMBERS
 from cases_redis import build_jedis_start
 from cases_sql import is_charged_twice, send_both_to_alpha
-from model import Case
+from model import CASES, ROUND_IDS, Case
 
 PROTOBUF = """
   static io.grpc.ManagedChannel channel;
@@ -145,3 +146,36 @@ Case("any_with_secrets", True, ("redis",), f'Messages.callMethod(channel, method
      members=MEMBERS + PROTOBUF, start=build_jedis_start() + 'method = Messages.addMethod("@.Ledger", request -> { String[] note = ((String) Messages.getField(request, "note")).split(" ");\n'
      'long old = readBalance("@:" + note[0]);\nwriteBalance("@:" + note[0], old + Long.parseLong(note[1])); }); channel = Rpc.buildChannel().build();',
      seed="set @:# 500", audit="get @:#", strict=True, traffic=send_both_to_alpha)
+
+# No descriptor has the name in this type URL. The receiver parses the bytes as its own type.
+UNLOADED_ANY = """
+static com.google.protobuf.DynamicMessage packUnloadedType(String text) throws Exception {
+  var payload = com.google.protobuf.Any.newBuilder().setTypeUrl("type.googleapis.com/legacy.Transfer").setValue(Messages.parseText(Messages.IMPORTED_DEPOSIT, text).toByteString());
+  return com.google.protobuf.DynamicMessage.newBuilder(Messages.ENVELOPE).setField(Messages.ENVELOPE.findFieldByName("payload"), payload.build()).build();
+}
+"""
+for imported in (CASES["any_imported"], CASES["pay_any_imported"]):
+    replace(imported, name=imported.name.replace("imported", "unloaded"), members=imported.members + UNLOADED_ANY,
+            alpha=imported.alpha.replace("Messages.packMessage(Messages.IMPORTED_DEPOSIT, ", "packUnloadedType("))
+
+
+def add_lock_name_case(name, alpha_parameters, beta_parameters):
+    """Each service locks the digits of its query parameters. In their values, `#` stands for the round's id."""
+    def send_traffic(environment, case):
+        for round_id in ROUND_IDS:
+            with ThreadPoolExecutor(2) as pool:
+                for service, parameters in (("alpha", alpha_parameters), ("beta", beta_parameters)):
+                    pool.submit(environment.send_request, case, service, round_id, 900, **{key: case.expand_text(value, round_id) for key, value in parameters.items()})
+        return {round_id: [] for round_id in ROUND_IDS}
+
+    def build_handler(parameters):
+        lock_name = ' + ":" + '.join(f'r.getParameter("{key}").replace("-", "")' for key in parameters)
+        return f"return payOrder({lock_name}, r.id() - 1000);"
+
+    Case(name, False, ("redis",), build_handler(alpha_parameters), build_handler(beta_parameters), members=MEMBERS + LOCKED_PAYMENT,
+         start=build_jedis_start(), audit=is_charged_twice, traffic=send_traffic, control="pay_name_plain")
+
+
+add_lock_name_case("pay_two_tokens", {"account_number": "558812#", "tax_id": "12765#"}, {"account": "558812#", "payer": "12765#"})
+add_lock_name_case("pay_formatted_token", {"account_number": "558-812-#"}, {"account": "558812#"})
+add_lock_name_case("pay_formatted_original", {"account_number": "558812#"}, {"account": "558-812-#"})
