@@ -109,7 +109,7 @@ Every original case is still in a group.
 | `removed-repair` and incidents 11 and 23 moved to `open/undecided` | Declared, with the same criteria. But an open group passes on any verdict, so a wrong clearance there goes unnoticed | |
 | `timedout` no longer passes by being uncleared | Stricter | |
 
-## Changes up to c38c30d2
+## Changes up to 31fffd1f
 
 A fourth reviewer, also a model and the author of none of these changes, read the diffs since 6ea515db. It ran only the unit tests that it changed.
 
@@ -120,7 +120,7 @@ A fourth reviewer, also a model and the author of none of these changes, read th
 | `AllPairsReference` | Stricter: reordered appends need a witness | |
 | `AbsentCalleeTest` | Stricter: the wider exclusion covers only two new replies, which have their own test | |
 | `alarms/young-index` | As strict: it is judged after a retry, and `alarms/core` now runs the case without one | |
-| `secret_slow_code`, `largerow`, `handoff_super`, `handoff_peek`, `handoff_netty` | Stricter: they left the open groups | |
+| `secret_slow_code`, `largerow`, `handoff_super`, `handoff_peek`, `handoff_netty`, `repeatedwork` | Stricter: they left the open groups | |
 | `open/row-lock` | As strict: `guard/ordinary` still runs the same command and must pass | |
 | The operator harness, `mixed-agents-mariadb` | Stricter: whole candidates are compared, and a new open case accepts no alert | |
 | `SqlFixRerunIT`, `ConcurrencyIT`, `ProtobufMessagesTest` and their applications | Stricter: all earlier inputs and expectations remain | |
