@@ -26,6 +26,10 @@ Case("maxid", schema=["@orders (id bigserial primary key, account_id text not nu
      declarations=declare_business("maxid_*"), is_harmed=lambda r, state, c: 0 in state["lines"],
      show='return Doc.of("lines", queryRows("select * from @orders where account_id = ? order by buyer", id).stream().map(row -> queryRows("select * from @lines where order_id = ?", row.get("id")).size()).toList());',
      first='''update("insert into @orders (account_id, buyer) values (?, ?)", id, user); sleepMillis(60); Object orderId = queryRow("select id from @orders where account_id = ? order by id desc", id).get("id"); update("insert into @lines (order_id, sku) values (?, ?)", orderId, "sku" + amount); $OK;''')
+Case("buyerorder", schema=["@orders (id bigserial primary key, account_id text not null, buyer text not null)", "@lines (id bigserial primary key, order_id bigint not null references @orders, sku text not null)"],
+     declarations=declare_business("buyerorder_*"),
+     show='return Doc.of("lines", queryRows("select * from @orders where account_id = ? order by buyer", id).stream().map(row -> queryRows("select * from @lines where order_id = ?", row.get("id")).size()).toList());',
+     first='''update("insert into @orders (account_id, buyer) values (?, ?)", id, user); sleepMillis(60); Object orderId = queryRow("select id from @orders where account_id = ? and buyer = ? order by id desc", id, user).get("id"); update("insert into @lines (order_id, sku) values (?, ?)", orderId, "sku" + amount); $OK;''')
 Case("currentorder", declarations=declare_business("currentorder:*"), is_harmed=lambda r, state, c: state["unpaid"] > 0,
      show='return Doc.of("unpaid", $S.members(toKey("orders:" + id)).stream().filter(each -> !$L.range(toKey("paid:" + id), 0, -1).contains(each)).count());',
      first='''String created = CONTROL ? order : UUID.randomUUID().toString(); $S.add(toKey("orders:" + id), created); setValue("current:" + id, created); sleepMillis(60); String current = getValue("current:" + id); createCharge(toKey(id + ":" + current), amount); $L.rightPush(toKey("paid:" + id), current); $OK;''')

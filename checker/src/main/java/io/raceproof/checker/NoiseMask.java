@@ -29,13 +29,37 @@ final class NoiseMask {
   private final Projection projection;
   private final Set<String> stableLocations;
 
+  /** The number of duplicate words at each location of noise, if all repetitions agree on it. */
+  private final Map<String, Long> duplicateCounts;
+
   NoiseMask(Projection projection, Run run, List<Run> repetitions) {
     this.projection = projection;
     Map<String, List<String>> words = collectWords(projection.listItems(run));
+    duplicateCounts = projection.isBusinessKey() ? countDuplicates(words) : new HashMap<>();
     for (Run repetition : repetitions) {
-      words.entrySet().retainAll(collectWords(projection.listItems(repetition)).entrySet());
+      Map<String, List<String>> repeatedWords = collectWords(projection.listItems(repetition));
+      words.entrySet().retainAll(repeatedWords.entrySet());
+      duplicateCounts.entrySet().retainAll(countDuplicates(repeatedWords).entrySet());
     }
     stableLocations = words.keySet();
+    duplicateCounts.keySet().removeAll(stableLocations);
+  }
+
+  /**
+   * Whether the declared business data of {@code run} repeats generated values as often as that of
+   * the masked run, as two rows do that refer to one generated id.
+   */
+  boolean matchesDuplicates(Run run) {
+    Map<String, Long> actualCounts = countDuplicates(collectWords(projection.listItems(run)));
+    return duplicateCounts.entrySet().stream()
+        .allMatch(entry -> actualCounts.getOrDefault(entry.getKey(), 0L) >= entry.getValue());
+  }
+
+  private static Map<String, Long> countDuplicates(Map<String, List<String>> wordsByLocation) {
+    Map<String, Long> counts = new HashMap<>();
+    wordsByLocation.forEach(
+        (location, words) -> counts.put(location, words.size() - words.stream().distinct().count()));
+    return counts;
   }
 
   /** Aligns names between runs, whichever of their words with digits turn out to be noise. */

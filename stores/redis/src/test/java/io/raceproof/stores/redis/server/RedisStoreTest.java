@@ -22,6 +22,7 @@ import io.raceproof.stores.api.UnknownRead;
 import io.raceproof.stores.redis.model.RedisCommand;
 import io.raceproof.stores.redis.model.RedisRequest;
 import io.raceproof.stores.redis.model.RedisScripts;
+import io.raceproof.testsupport.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -305,6 +306,20 @@ class RedisStoreTest {
     client.recordCommand("DECR stock");
     resetToRecording();
     assertThat(client.sendCommand("GET stock")).isEqualTo("1");
+  }
+
+  @Test
+  @KnownBug("unrevealed-value")
+  void replaysAReadBeforeABlindWriteWithoutAPreImage() throws IOException {
+    client.sendCommand("SET price 100");
+    client.recordCommand("SET price 120");
+    client.recordCommand("GET price");
+    Seed seed = resetToRecording();
+    client.recordCommand("GET price");
+
+    // An unknown read without placeholders allows no experiment, so its verdict is inconclusive.
+    assertThat(seed.findUnknownReads(client.takeEvents()))
+        .noneMatch(read -> read.placeholders().isEmpty());
   }
 
   @Test
