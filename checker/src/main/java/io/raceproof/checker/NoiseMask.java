@@ -58,7 +58,8 @@ final class NoiseMask {
   private static Map<String, Long> countDuplicates(Map<String, List<String>> wordsByLocation) {
     Map<String, Long> counts = new HashMap<>();
     wordsByLocation.forEach(
-        (location, words) -> counts.put(location, words.size() - words.stream().distinct().count()));
+        (location, words) ->
+            counts.put(location, words.size() - words.stream().distinct().count()));
     return counts;
   }
 

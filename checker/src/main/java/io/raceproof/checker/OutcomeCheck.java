@@ -65,7 +65,9 @@ record OutcomeCheck(Production production, Certificate certificate, List<Actor> 
   private Predicate<Run> createSuspectMatcher() {
     List<NoiseMask> masks =
         createMasks(certificate.differences(), certificate.suspect(), certificate.repetitions());
-    return run -> haveSameOutcome(masks, run, certificate.suspect(), true) && masks.stream().allMatch(mask -> mask.matchesDuplicates(run));
+    return run ->
+        haveSameOutcome(masks, run, certificate.suspect(), true)
+            && masks.stream().allMatch(mask -> mask.matchesDuplicates(run));
   }
 
   private List<NoiseMask> createMasks(
