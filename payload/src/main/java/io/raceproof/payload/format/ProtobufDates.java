@@ -7,6 +7,8 @@ import io.raceproof.payload.protobuf.MessageSchema.Kind;
 import io.raceproof.payload.protobuf.MessageSchema.Member;
 import io.raceproof.payload.protobuf.WireField;
 import io.raceproof.payload.protobuf.WireField.WireType;
+import io.raceproof.payload.protobuf.WireFields;
+import io.raceproof.protocol.codec.Bytes;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -22,7 +24,9 @@ import org.jspecify.annotations.Nullable;
  * it has in other formats. It is a {@code Timestamp}, or has a year, month and day as members or as
  * the entries of a map, such as that of a {@code Struct}.
  */
-record ProtobufDates(Map<Integer, Member> members, List<WireField> fields) {
+record ProtobufDates(Map<Integer, Member> members, WireFields fields) {
+  private static final WireFields NO_FIELDS =
+      Objects.requireNonNull(WireField.parseMessage(Bytes.EMPTY));
   private static final long SECONDS_PER_DAY = 86_400;
   private static final Set<String> PART_NAMES = Set.of("year", "month", "day", "seconds");
 
@@ -73,20 +77,21 @@ record ProtobufDates(Map<Integer, Member> members, List<WireField> fields) {
 
   private Map<String, Part> findParts() {
     Map<String, Part> parts = new HashMap<>();
-    for (int index = 0; index < fields.size(); index++) {
-      WireField field = fields.get(index);
+    int index = -1;
+    for (WireField field : fields) {
+      index++;
       Member member = members.get(field.number());
       if (member == null) {
         continue;
       }
-      List<WireField> entry = member.kind() == Kind.MAP ? listChildren(field) : List.of();
-      String name = entry.isEmpty() ? member.name() : entry.get(0).content().toUtf8();
+      WireFields entry = member.kind() == Kind.MAP ? listChildren(field) : NO_FIELDS;
+      String name = entry.isEmpty() ? member.name() : entry.getField(0).content().toUtf8();
       if (PART_NAMES.contains(name)) {
         List<WireField> path = new ArrayList<>(List.of(field));
-        for (List<WireField> children = listChildren(field);
+        for (WireFields children = listChildren(field);
             !children.isEmpty() && path.size() < MAX_PATH_LENGTH;
             children = listChildren(path.get(0))) {
-          path.add(0, children.get(children.size() - 1));
+          path.add(0, children.getField(children.size() - 1));
         }
         if (member.kind() != Kind.STRING && path.get(0).type() != WireType.DELIMITED) {
           Kind nestedKind = path.get(0).type() == WireType.FIXED64 ? Kind.DOUBLE : Kind.INTEGER;
@@ -97,8 +102,8 @@ record ProtobufDates(Map<Integer, Member> members, List<WireField> fields) {
     return parts;
   }
 
-  private static List<WireField> listChildren(WireField field) {
-    return Objects.requireNonNullElse(WireField.parseMessage(field.content()), List.of());
+  private static WireFields listChildren(WireField field) {
+    return Objects.requireNonNullElse(WireField.parseMessage(field.content()), NO_FIELDS);
   }
 
   /**
@@ -114,9 +119,12 @@ record ProtobufDates(Map<Integer, Member> members, List<WireField> fields) {
       WireField field =
           path.get(0).withBits(ProtobufNumbers.parseNumber(Long.toString(value), kind));
       for (WireField parent : path.subList(1, path.size())) {
-        List<WireField> children = listChildren(parent);
-        children.set(children.size() - 1, field);
-        field = parent.withContent(WireField.encodeMessage(children));
+        WireFields children = listChildren(parent);
+        WireField lastChild = field;
+        byte[] content =
+            children.replaceFields(
+                (childIndex, child) -> childIndex == children.size() - 1 ? lastChild : null);
+        field = parent.withContent(Bytes.wrap(Objects.requireNonNull(content)));
       }
       return field;
     }

@@ -9,8 +9,8 @@ import io.raceproof.payload.protobuf.MessageSchema.Member;
 import io.raceproof.payload.protobuf.SchemaResolver;
 import io.raceproof.payload.protobuf.WireField;
 import io.raceproof.payload.protobuf.WireField.WireType;
+import io.raceproof.payload.protobuf.WireFields;
 import io.raceproof.protocol.codec.Bytes;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -49,51 +49,46 @@ public final class ProtobufFormat {
       return false;
     }
     Bytes message = Bytes.wrap(Arrays.copyOfRange(text, start, end));
-    List<WireField> fields = WireField.parseMessage(message);
+    WireFields fields = WireField.parseMessage(message);
     return fields != null && WireField.encodeMessage(fields).equals(message);
   }
 
   /** See {@link Format#visitDocument}. */
   public byte @Nullable [] visitDocument(byte[] text, int start, int end) {
-    List<WireField> fields =
-        WireField.parseMessage(Bytes.wrap(Arrays.copyOfRange(text, start, end)));
+    WireFields fields = WireField.parseMessage(Bytes.wrap(Arrays.copyOfRange(text, start, end)));
     return fields == null
         ? visitor.visitValue(ValueType.UNPARSED, text, start, end)
         : visitMessage(fields, ROOT, 0);
   }
 
-  private byte @Nullable [] visitMessage(List<WireField> fields, Member owner, int depth) {
+  private byte @Nullable [] visitMessage(WireFields fields, Member owner, int depth) {
     Map<Integer, Member> members = schema.getMembers(owner.typeIndex());
     List<String> memberNames = schema.listMemberNames(owner.typeIndex());
     visitor.beginFields();
     Map<Integer, WireField> dateFields = new ProtobufDates(members, fields).visitDate(visitor);
-    boolean changed = false;
-    for (int index = 0; index < fields.size(); index++) {
-      WireField field = fields.get(index);
-      Member member = owner.equals(UNRESOLVED) ? UNRESOLVED : members.get(field.number());
-      WireField replacement = dateFields.get(index);
-      if (replacement == null) {
-        // A map entry's key names its value.
-        byte[] name =
-            owner.kind() == Kind.MAP && index == 1
-                ? fields.get(0).content().unwrap()
-                : getFieldName(field, member, memberNames).getBytes(UTF_8);
-        visitor.visitName(name, 0, name.length);
-        if (field.type() != WireType.DELIMITED) {
-          replacement =
-              visitNumber(
-                  field, member == null || member.equals(UNRESOLVED) ? null : member.kind());
-        } else if (field.number() == PACKED_FIELD_NUMBER && memberNames.equals(ANY_MEMBERS)) {
-          replacement = visitPackedMessage(field, fields.get(0).content().toUtf8(), depth);
-        } else {
-          replacement = visitContent(field, member, depth);
-        }
-      }
-      changed |= replacement != null;
-      fields.set(index, replacement == null ? field : replacement);
-    }
+    byte[] replacement =
+        fields.replaceFields(
+            (index, field) -> {
+              if (dateFields.containsKey(index)) {
+                return dateFields.get(index);
+              }
+              Member member = owner.equals(UNRESOLVED) ? UNRESOLVED : members.get(field.number());
+              // A map entry's key names its value.
+              byte[] name =
+                  owner.kind() == Kind.MAP && index == 1
+                      ? fields.getField(0).content().unwrap()
+                      : getFieldName(field, member, memberNames).getBytes(UTF_8);
+              visitor.visitName(name, 0, name.length);
+              if (field.type() != WireType.DELIMITED) {
+                return visitNumber(
+                    field, member == null || member.equals(UNRESOLVED) ? null : member.kind());
+              } else if (field.number() == PACKED_FIELD_NUMBER && memberNames.equals(ANY_MEMBERS)) {
+                return visitPackedMessage(field, fields.getField(0).content().toUtf8(), depth);
+              }
+              return visitContent(field, member, depth);
+            });
     visitor.endContainer();
-    return changed ? WireField.encodeMessage(fields).unwrap() : null;
+    return replacement;
   }
 
   /** The wrappers of a {@code google.protobuf.Struct} must not hide the enclosing name. */
@@ -117,8 +112,8 @@ public final class ProtobufFormat {
 
   private @Nullable WireField visitContent(WireField field, @Nullable Member member, int depth) {
     if (member != null && member.repeated()) {
-      List<WireField> elements = field.unpackValues(member.kind());
-      if (!elements.contains(field)) {
+      WireFields elements = field.unpackValues(member.kind());
+      if (elements != null) {
         return visitPackedNumbers(field, elements, member.kind());
       }
     }
@@ -131,7 +126,7 @@ public final class ProtobufFormat {
 
   /** Visits the content as a message of {@code member}'s type if it is one, or else as a string. */
   private @Nullable WireField visitNested(WireField field, @Nullable Member member, int depth) {
-    List<WireField> fields =
+    WireFields fields =
         member != null && depth < WireField.MAX_DEPTH
             ? WireField.parseMessage(field.content())
             : null;
@@ -143,17 +138,11 @@ public final class ProtobufFormat {
     return replacement == null ? null : field.withContent(Bytes.wrap(replacement));
   }
 
-  private @Nullable WireField visitPackedNumbers(
-      WireField field, List<WireField> elements, Kind kind) {
-    List<WireField> replacements = new ArrayList<>();
+  private @Nullable WireField visitPackedNumbers(WireField field, WireFields elements, Kind kind) {
     visitor.beginElements();
-    for (WireField element : elements) {
-      replacements.add(Objects.requireNonNullElse(visitNumber(element, kind), element));
-    }
+    byte[] replacement = elements.replaceFields((index, element) -> visitNumber(element, kind));
     visitor.endContainer();
-    return replacements.equals(elements)
-        ? null
-        : field.withContent(WireField.packValues(replacements));
+    return replacement == null ? null : field.withContent(Bytes.wrap(replacement));
   }
 
   /** Without {@code declaredKind}, only bits that are not negative count as an integer. */

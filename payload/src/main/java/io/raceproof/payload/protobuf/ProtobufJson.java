@@ -34,7 +34,7 @@ public final class ProtobufJson {
   }
 
   private @Nullable JsonNode renderMessage(Bytes message, int typeIndex, int depth) {
-    List<WireField> fields = depth < WireField.MAX_DEPTH ? WireField.parseMessage(message) : null;
+    WireFields fields = depth < WireField.MAX_DEPTH ? WireField.parseMessage(message) : null;
     if (fields == null) {
       return null;
     }
@@ -64,7 +64,8 @@ public final class ProtobufJson {
   }
 
   private void addField(ObjectNode object, WireField field, Member member, int depth) {
-    for (WireField element : field.unpackValues(member.kind())) {
+    WireFields elements = field.unpackValues(member.kind());
+    for (WireField element : elements == null ? List.of(field) : elements) {
       JsonNode value = renderValue(element, member, depth);
       if (member.kind() == Kind.MAP) {
         boolean named = value.has("key");

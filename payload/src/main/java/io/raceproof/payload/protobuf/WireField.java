@@ -3,9 +3,6 @@ package io.raceproof.payload.protobuf;
 import io.raceproof.protocol.codec.ByteReader;
 import io.raceproof.protocol.codec.ByteWriter;
 import io.raceproof.protocol.codec.Bytes;
-import io.raceproof.protocol.codec.FormatException;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,43 +30,28 @@ public record WireField(int number, WireType type, long bits, Bytes content) {
   }
 
   /** Returns the fields of {@code message} in order, or null if it is not a message. */
-  public static @Nullable List<WireField> parseMessage(Bytes message) {
-    List<WireField> fields = new ArrayList<>();
-    try {
-      for (ByteReader reader = new ByteReader(message); reader.remaining() > 0; ) {
-        long tag = reader.readVarLong();
-        WireType type =
-            switch ((int) tag & 7) {
-              case 0 -> WireType.VARINT;
-              case 1 -> WireType.FIXED64;
-              case 2 -> WireType.DELIMITED;
-              case 5 -> WireType.FIXED32;
-              default -> null;
-            };
-        if (type == null || tag >>> 3 == 0 || tag >>> Integer.SIZE != 0) {
-          return null;
-        }
-        fields.add(readValue((int) (tag >>> 3), type, reader));
-      }
-    } catch (FormatException malformed) {
-      return null;
-    }
-    return fields;
+  public static @Nullable WireFields parseMessage(Bytes message) {
+    return WireFields.parseContent(message, WireField::readField, WireField::writeField);
   }
 
-  public static Bytes encodeMessage(List<WireField> fields) {
-    ByteWriter writer = new ByteWriter(64);
-    for (WireField field : fields) {
-      writer.writeVarLong((long) field.number << 3 | field.type.code);
-      field.writeValue(writer);
-    }
-    return writer.toBytes();
+  private static @Nullable WireField readField(ByteReader reader) {
+    long tag = reader.readVarLong();
+    WireType type =
+        switch ((int) tag & 7) {
+          case 0 -> WireType.VARINT;
+          case 1 -> WireType.FIXED64;
+          case 2 -> WireType.DELIMITED;
+          case 5 -> WireType.FIXED32;
+          default -> null;
+        };
+    return type == null || tag >>> 3 == 0 || tag >>> Integer.SIZE != 0
+        ? null
+        : readValue((int) (tag >>> 3), type, reader);
   }
 
-  /** Returns the content of a packed repeated field. */
-  public static Bytes packValues(List<WireField> elements) {
+  public static Bytes encodeMessage(Iterable<WireField> fields) {
     ByteWriter writer = new ByteWriter(64);
-    elements.forEach(element -> element.writeValue(writer));
+    fields.forEach(field -> field.writeField(writer));
     return writer.toBytes();
   }
 
@@ -79,6 +61,11 @@ public record WireField(int number, WireType type, long bits, Bytes content) {
 
   public WireField withContent(Bytes replacement) {
     return new WireField(number, type, bits, replacement);
+  }
+
+  private void writeField(ByteWriter writer) {
+    writer.writeVarLong((long) number << 3 | type.code);
+    writeValue(writer);
   }
 
   private void writeValue(ByteWriter writer) {
@@ -95,21 +82,12 @@ public record WireField(int number, WireType type, long bits, Bytes content) {
     return content.toUtf8().chars().allMatch(character -> character >= 0x20 && character != 0xfffd);
   }
 
-  /** Splits a packed repeated field. A field that is not packed, or malformed, stays whole. */
-  public List<WireField> unpackValues(MessageSchema.Kind kind) {
-    WireType elementType = kind.wireType;
-    if (type != WireType.DELIMITED || elementType == WireType.DELIMITED) {
-      return List.of(this);
-    }
-    List<WireField> elements = new ArrayList<>();
-    try {
-      for (ByteReader reader = new ByteReader(content); reader.remaining() > 0; ) {
-        elements.add(readValue(number, elementType, reader));
-      }
-    } catch (FormatException malformed) {
-      return List.of(this);
-    }
-    return elements;
+  /** Splits a packed repeated field. Returns null if it is not packed, or malformed. */
+  public @Nullable WireFields unpackValues(MessageSchema.Kind kind) {
+    return type != WireType.DELIMITED || kind.wireType == WireType.DELIMITED
+        ? null
+        : WireFields.parseContent(
+            content, reader -> readValue(number, kind.wireType, reader), WireField::writeValue);
   }
 
   private static WireField readValue(int number, WireType type, ByteReader reader) {
