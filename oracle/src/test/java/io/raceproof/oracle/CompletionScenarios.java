@@ -24,6 +24,28 @@ final class CompletionScenarios {
             });
   }
 
+  static ModelScenario createReservationWithReleaseCounter() {
+    return ModelScenario.createTwin("a reservation that a second counter rolls back")
+        .withValue("stock:i1#reserved", 0)
+        .withValue("stock:i1#released", 0)
+        .withRequests(
+            "/reserve?item=i1&amount=",
+            List.of("70", "80"),
+            (client, amount) -> {
+              client.increment("stock:i1#reserved", Long.parseLong(amount));
+              long usedAmount =
+                  client.runLocked(
+                      () ->
+                          client.getNumber("stock:i1#reserved")
+                              - client.getNumber("stock:i1#released"));
+              if (usedAmount <= 100) {
+                return "approved";
+              }
+              client.increment("stock:i1#released", Long.parseLong(amount));
+              return "declined";
+            });
+  }
+
   static ModelScenario createIdempotentApproval() {
     Consumer<ModelClient> completion =
         client -> {

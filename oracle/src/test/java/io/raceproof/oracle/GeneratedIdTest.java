@@ -2,6 +2,7 @@ package io.raceproof.oracle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.raceproof.protocol.config.ResourceDeclaration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -19,6 +20,22 @@ class GeneratedIdTest {
   void clearsRequestsThatChargeTheirOwnOrders() {
     assertThat(createCheckout(/* rereads= */ false).judgeAllInterleavings(true))
         .hasOnlyElementsOfType(Judgment.Harmless.class);
+  }
+
+  @Test
+  void leavesTwoCopiesOfTheCurrentRevisionUndecided() {
+    assertThat(createSyncCursors().judgeAllInterleavings(true))
+        .noneMatch(Judgment.Harmful.class::isInstance)
+        .anyMatch(Judgment.Undecided.class::isInstance);
+  }
+
+  @Test
+  void reportsASharedRevisionInABusinessKey() {
+    assertThat(
+            createSyncCursors()
+                .withResource("seen:*", ResourceDeclaration.Kind.BUSINESS)
+                .judgeAllInterleavings(true))
+        .anyMatch(Judgment.Harmful.class::isInstance);
   }
 
   @Test
@@ -53,6 +70,18 @@ class GeneratedIdTest {
               client.post(
                   "/charges", "order=" + (rereads ? current : created) + "&amount=" + amount, "");
               return "paid";
+            });
+  }
+
+  private static ModelScenario createSyncCursors() {
+    return ModelScenario.createTwin("the current revision as each user's cursor")
+        .withRequests(
+            "/sync?account=a1&user=",
+            List.of("u1", "u2"),
+            (client, user) -> {
+              client.set("revision:a1", generateId(client));
+              client.set("seen:a1:" + user, client.get("revision:a1"));
+              return "synchronized";
             });
   }
 

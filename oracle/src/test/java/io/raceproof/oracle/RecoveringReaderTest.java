@@ -3,12 +3,15 @@ package io.raceproof.oracle;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.config.Declarations;
+import io.raceproof.testsupport.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A stored form that no serial order has is a harm only if its reader answers wrongly. */
@@ -59,6 +62,70 @@ class RecoveringReaderTest {
         .forEach(state -> laboratory.setPage("index:a7:" + state, pages.apply(state)));
 
     assertThat(isReported(laboratory)).isEqualTo(!verifies);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, ''", "true, ''", "false, days", "true, days"})
+  void reportsAStaleSummaryUnlessItsReaderValidatesItInMemory(boolean validates, String unit) {
+    boolean reported = isSummaryReported(1, unit, client -> readTotal(client, validates, unit));
+
+    assertThat(reported).isEqualTo(!validates);
+  }
+
+  @Test
+  @KnownBug("validated-cache")
+  void doesNotReportAValidatedSummaryThatIsAlreadyStaleInTheSeed() {
+    assertThat(isSummaryReported(2, "", client -> readTotal(client, /* validates= */ true, "")))
+        .isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsAStaleSummaryWhoseAverageIsRightByCoincidence(boolean usesThreshold) {
+    boolean reported =
+        isSummaryReported(
+            1,
+            "",
+            client -> {
+              long average =
+                  client.getNumber("summary:a7#total")
+                      / Math.max(1, client.getNumber("summary:a7#count"));
+              return client.get("payments:a7")
+                  + " "
+                  + (usesThreshold ? Boolean.toString(average >= 30) : Long.toString(average));
+            });
+
+    assertThat(reported).isTrue();
+  }
+
+  private static String readTotal(ModelClient client, boolean validates, String unit) {
+    long paymentCount = client.getNumber("payments:a7");
+    long cachedCount = client.getNumber("summary:a7#count");
+    String total = client.get("summary:a7#total");
+    return validates && cachedCount != paymentCount ? 30 * paymentCount + unit : total;
+  }
+
+  private static boolean isSummaryReported(
+      int paymentCount, String unit, Function<ModelClient, String> page) {
+    return isReported(
+        Map.of(
+            "payments:a7",
+            Integer.toString(paymentCount),
+            "summary:a7#count",
+            "1",
+            "summary:a7#total",
+            30 + unit),
+        (client, argument) -> {
+          long count = client.getNumber("summary:a7#count") + 1;
+          client.runLocked(
+              () -> {
+                client.set("summary:a7#count", count);
+                client.set("summary:a7#total", 30 * count + unit);
+                return client.increment("payments:a7", 1);
+              });
+        },
+        "summary:a7",
+        page);
   }
 
   private static boolean isReported(

@@ -3,6 +3,7 @@ package io.raceproof.oracle;
 import static io.raceproof.oracle.CompletionScenarios.createApproval;
 import static io.raceproof.oracle.CompletionScenarios.createIdempotentApproval;
 import static io.raceproof.oracle.CompletionScenarios.createReservation;
+import static io.raceproof.oracle.CompletionScenarios.createReservationWithReleaseCounter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.config.ResourceDeclaration;
@@ -56,6 +57,13 @@ class RepeatedCompletionTest {
   void clearsAnIdempotentCompletion() {
     assertThat(createIdempotentApproval().judgeAllInterleavings(true))
         .hasOnlyElementsOfType(Judgment.Harmless.class);
+  }
+
+  @Test
+  void leavesTwoRollbacksInASecondCounterUndecided() {
+    assertThat(createReservationWithReleaseCounter().judgeAllInterleavings(true))
+        .noneMatch(Judgment.Harmful.class::isInstance)
+        .anyMatch(Judgment.Undecided.class::isInstance);
   }
 
   @Test

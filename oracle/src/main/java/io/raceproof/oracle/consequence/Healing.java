@@ -472,7 +472,10 @@ public record Healing(Comparison comparison) {
                                     .equals(expected.getBehavior(0).listOperationKeys())
                                 || actual.isWritten(cell)
                                 || readsByStaleValue(actual, expected, cell)
-                                || (!probe.own() && hasSurplus(cell)))
+                                || (!probe.own()
+                                    && (hasSurplus(cell)
+                                        || new BypassedCopies(comparison, probe, reference)
+                                            .isBypassed(cell, actual))))
                     .filter(
                         actual -> restoresCell(actual, expected, cell) || showsActorsWork(probe)))
         .isPresent();
