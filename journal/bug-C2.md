@@ -24,4 +24,7 @@ Late reports on such a machine remain: its one sandbox worker decided fewer conf
 | With all of that page's fixes | 40 to 90 | The two restored controllers' nodes were not ready within 120 s: they listened after 35 s, and a rebuild took 73 s. Of 8,799 conflicts, 389 were still `pending`. None lacked its finding, and no report was late |
 | The same, with later fixes elsewhere | 60 to 160 | All four procedures succeeded. Of 6,797 conflicts, 4 were still `pending`, which are the only violations. The worker had not drained its queue: 5,595 of 12,747 findings were `pending`. For over four minutes near the end, the test saw no change in the list of findings, probably because it took over 3 s |
 
+The group `open/saturated-cpus` confines the fault test to two CPUs. Its only run took 13 minutes on a shared machine, and the nodes did not become ready in time
+after a rolling restart that overlapped a kill and a pause. It showed no late or lost report.
+
 See also [the ten-million-event step](bug-C3.md) and [the status timeouts](bug-C9.md).
