@@ -103,6 +103,7 @@ record MaskedDifferences(Comparison raw, HiddenDifferences.Prover prover) {
         .filter(
             word ->
                 holdsWord(suspect, word)
+                    && countLastingSenders(suspect, word) > 1
                     && !holdsWord(raw.getObserver().observeMasked(suspect.getSubject()), word))
         .max(Comparator.comparingInt(String::length));
   }
@@ -124,6 +125,28 @@ record MaskedDifferences(Comparison raw, HiddenDifferences.Prover prover) {
             run.getCalls().stream()
                 .filter(call -> call.getActor() == actor)
                 .flatMap(call -> call.collectArgumentWords().stream())));
+  }
+
+  /** A word that another actor overwrites leaves nothing that refers to it. */
+  private static long countLastingSenders(Observation run, String word) {
+    Stream<StepAccess> writes =
+        run.streamCells()
+            .filter(cell -> run.collectWords(cell).contains(word))
+            .flatMap(
+                cell ->
+                    cell.element() != null
+                        ? run.streamWrites(cell)
+                        : run
+                            .streamWrites(cell)
+                            .max(Comparator.comparingInt(StepAccess::index))
+                            .stream());
+    return Stream.concat(
+            writes.map(StepAccess::getActor),
+            run.getCalls().stream()
+                .filter(call -> call.collectArgumentWords().contains(word))
+                .map(call -> call.getActor()))
+        .distinct()
+        .count();
   }
 
   private static boolean holdsWord(Observation run, String word) {

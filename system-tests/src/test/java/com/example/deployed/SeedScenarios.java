@@ -140,7 +140,8 @@ public final class SeedScenarios {
    */
   private void claimOnce(Connection connection) throws SQLException, InterruptedException {
     long customerId = id / 2;
-    Thread.sleep(id % 2 * 2 * OVERLAP_MILLIS);
+    // The first request must not write before the second has started.
+    Thread.sleep((1 + id % 2 * 2) * OVERLAP_MILLIS);
     boolean claimed =
         execute(connection, "SELECT amount FROM @ WHERE customer_id = " + customerId).isEmpty()
             && execute(
