@@ -5,10 +5,13 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.channels.FileChannel;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 
@@ -28,6 +31,11 @@ public final class SocketStateApp {
         startPolling(() -> !socket.getTcpNoDelay());
       }
     }
+    Path path = Files.write(Files.createTempFile("upload", null), new byte[1]);
+    FileChannel file = FileChannel.open(path);
+    Files.delete(path);
+    SocketChannel upload = SocketChannel.open(peer);
+    startPolling(() -> file.transferTo(0, 1, upload) == 1);
     ServerSocket listener = new ServerSocket(0, 1000, loopback);
     startPolling(() -> !listener.isClosed());
     startPolling(() -> listener.accept().isConnected());

@@ -104,6 +104,7 @@ public final class Hooks {
           Hook.forBootstrap(
               "jdk-sockets",
               ROOT + "socket",
+              "sun.nio.ch.FileChannelImpl",
               "sun.nio.ch.NioSocketImpl",
               "sun.nio.ch.SocketChannelImpl",
               "sun.nio.ch.ServerSocketChannelImpl"),

@@ -78,6 +78,12 @@ final class SocketAdvice {
     }
   }
 
+  /** {@code sendfile} writes to a socket without calling any of its methods. */
+  @After(type = "sun.nio.ch.FileChannelImpl", method = "transferTo(")
+  static void endTransfer(@Thrown @Nullable Throwable failure) {
+    endOperation(failure);
+  }
+
   private static void closeAtExit(Object socket, Closer<Object> closer) {
     if (!Emitter.isEmitterThread()) {
       AgentRuntime.getBackend().closeAtExit(socket, closer);
