@@ -340,6 +340,8 @@ public final class ConcurrencyApp {
     addPeekingWorker("peek", () -> mark("inner"), () -> {});
     addPeekingWorker("peek-check-remove", () -> mark("check"), () -> mark("inner"));
     addPeekingWorker("peek-remove", () -> {}, () -> mark("inner"));
+    addMonitoredWorker("sleeping-monitor", unused -> {}, () -> Thread.sleep(1));
+    addMonitoredWorker("reporting-monitor", monitored -> monitored.poll(), () -> mark("backlog"));
     OverridingQueue overriding = new OverridingQueue();
     addWorker("queue-override", () -> overriding.put(""), overriding::take);
     BlockingQueue<String> collected = new LinkedBlockingQueue<>();
@@ -405,6 +407,35 @@ public final class ConcurrencyApp {
               afterRemoval.run();
             }
           }
+        });
+  }
+
+  /** Another thread peeks at the element and runs {@code afterPeek} before the worker takes it. */
+  private void addMonitoredWorker(
+      String name, Consumer<BlockingQueue<String>> beforeInsertion, Action afterPeek) {
+    BlockingQueue<String> monitored = new LinkedBlockingQueue<>();
+    CountDownLatch started = new CountDownLatch(1);
+    CountDownLatch peeked = new CountDownLatch(1);
+    addWorker(
+        name,
+        () -> {
+          started.await();
+          monitored.put("");
+        },
+        () -> {
+          beforeInsertion.accept(monitored);
+          started.countDown();
+          peeked.await();
+          monitored.take();
+        });
+    pool.submit(
+        () -> {
+          while (monitored.peek() == null) {
+            Thread.sleep(5);
+          }
+          afterPeek.run();
+          peeked.countDown();
+          return null;
         });
   }
 

@@ -8,7 +8,6 @@ import io.raceproof.agent.context.PeekedElement;
 import io.raceproof.agent.context.Task;
 import io.raceproof.agent.context.Tracer;
 import io.raceproof.agent.site.CodeOwner;
-import io.raceproof.agent.util.WeakIdentityMap;
 import java.nio.Buffer;
 import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
@@ -26,11 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class QueueCalls {
   private static final HandOffTables HAND_OFFS = new HandOffTables();
-
-  /**
-   * Only in replay, where no earlier element tells a queue's worker from a thread that monitors it.
-   */
-  private static final WeakIdentityMap<Object, Long> WAITER_THREAD_IDS = new WeakIdentityMap<>();
+  private static final QueueConsumers CONSUMERS = new QueueConsumers();
 
   private QueueCalls() {}
 
@@ -74,13 +69,13 @@ public final class QueueCalls {
   public static <E> @Nullable E peek(Queue<E> queue) {
     E head = queue.peek();
     try {
-      Long waiterId = WAITER_THREAD_IDS.get(queue);
-      if (isConcurrent(queue) && (waiterId == null || waiterId == Thread.currentThread().getId())) {
+      if (isConcurrent(queue)) {
+        boolean isMonitor = CONSUMERS.hasOtherConsumer(queue);
         HandOffs handOffs = findHandOffs(queue);
         if (handOffs != null) {
-          PeekedElement.observeHead(handOffs, head);
+          PeekedElement.observeHead(handOffs, head, isMonitor);
         }
-        if (head == null) {
+        if (head == null && !isMonitor) {
           AgentRuntime.getBackend().addQueuePoller(queue);
         }
       }
@@ -213,8 +208,8 @@ public final class QueueCalls {
   }
 
   static void beginWait(Queue<?> queue) {
-    if (isConcurrent(queue) && AgentRuntime.getBackend().isReplay()) {
-      WAITER_THREAD_IDS.put(queue, Thread.currentThread().getId());
+    if (isConcurrent(queue)) {
+      CONSUMERS.recordCurrentThread(queue);
     }
     if (isConcurrent(queue) && (findHandOffs(queue) != null || Loops.isSourceQueue(queue))) {
       Loops.beginQueueWait();

@@ -56,9 +56,7 @@ public final class HandOffs {
   /** Pauses the recording if the task of {@code element} may have been evicted. */
   public @Nullable Task take(Object element) {
     Task task = tasks.removeOldestValue(element);
-    if (task != null) {
-      takerThreadId = Thread.currentThread().getId();
-    }
+    takerThreadId = Thread.currentThread().getId();
     if (task == null && tasks.claimEviction()) {
       AgentRuntime.getBackend().pauseRecording();
     }

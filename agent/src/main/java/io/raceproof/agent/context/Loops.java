@@ -16,7 +16,10 @@ public final class Loops {
   /** Returns whether the sleep is part of a trace, as opposed to a background loop's pause. */
   public static boolean beginSleep(long nanos) {
     Activation top = ThreadContext.peekTop();
-    top.takePeekedTask();
+    if (top.peeked != null && AgentRuntime.getBackend().isReplay()) {
+      // A replay never ends a sleep that is outside its run.
+      top.takePeekedTask();
+    }
     if (top.iteration != null && top.iteration.job() != null) {
       return top.iteration.job().pause();
     }

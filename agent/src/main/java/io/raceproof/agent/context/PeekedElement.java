@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The head of a queue that an idle worker has peeked at. The worker takes its task only at its next
- * operation or sleep, because most peeks merely test the queue. Confined to the worker's thread.
+ * operation or replayed sleep, because most peeks merely test the queue. Confined to the worker's
+ * thread.
  */
 public final class PeekedElement {
   private final HandOffs table;
@@ -19,7 +20,7 @@ public final class PeekedElement {
   }
 
   /** Notes that the queue of {@code table} has {@code head}, which is null if it is empty. */
-  public static void observeHead(HandOffs table, @Nullable Object head) {
+  public static void observeHead(HandOffs table, @Nullable Object head, boolean isMonitor) {
     Activation top = ThreadContext.peekTop();
     PeekedElement previous = top.peeked;
     if (previous != null
@@ -31,6 +32,7 @@ public final class PeekedElement {
       }
     }
     if (head != null
+        && !isMonitor
         && top.kind == Activation.Kind.WORKER
         && top.getTask() == null
         && table.hasTask(head)) {

@@ -97,6 +97,8 @@ class ConcurrencyIT {
         "peek",
         "peek-check-remove",
         "peek-remove",
+        "sleeping-monitor",
+        "reporting-monitor",
         "netty-execute",
         "queue-own-method",
         "collection-add",
