@@ -133,3 +133,28 @@ The other changes in this range only add tests. The reviewer also checked three 
 | `Increment.mayDecide` | `AllPairsReference` now states the rule itself. No generated request repeats a site, so none had reached it. Nine cases in `ArrivalOrderTest` do |
 | `Seal.getDueMicros` (f94c169c) | It cannot complete a window that lacks an event: unsealed time and missing batches still count from the access's start. `SealAggregatorTest` loses or delays each batch that lists or holds the access. But it narrows "late": a listed access can be reported up to 60 s after its window's deadline. Past 21 s, pruning may miss its partner although the window is complete. The manual now says both |
 | `NoiseMask` (f67df9da) | Accepted, with `NoiseMaskTest`: a timestamp's date is compared although its time varies. From reading, not reproduced: with a database's real clock, midnight between the serial runs and the others looks like a difference. The checker may then reject a true proof, or miss that a serial order has the suspect's outcome |
+
+## Changes up to 62bd80d4
+
+A fifth reviewer, also a model and the author of none of these changes, read the diffs since 31fffd1f. It ran no tests.
+
+| Test | Verdict |
+|---|---|
+| `SeedScenarios.claimOnce` | As strict in its assertions: the second check still follows the first by 1 s, production refuses no insert, and all three verdicts are required. The failure's cause is unproven: see below |
+| `AllPairsReference` | Stricter: it states the same rule as `Increment.mayDecide` without calling it |
+| `ConcurrencyIT`, `ConcurrencyApp`, `SocketStateApp`, `LockedStepsTest` | Stricter: all earlier inputs and expectations remain |
+| The lifecycle cases' `Accounts` | As strict: only builds with the new feature `exempt-tier` take the added lock |
+| `cases/groups.tsv`, `@KnownBug` | As strict: only new cases and tests are expected to fail |
+
+The other changes in this range only add tests.
+
+The old `claimOnce` was wrong: nothing made its requests overlap, and without overlap a write and a later read are no conflict.
+But the failed run's stored traces neither confirm nor refute [that explanation](bug-seed-verdict-overlap.md):
+
+- `late` had no finding in any state. Its second request is stored, and its first is not.
+- The second started 46 ms after the preceding step's last delivery, so the first had about that long to connect, read and insert.
+  The two other pairs' first requests took 69 and 99 ms. One request had connected and read after 29 ms, so 46 ms is possible.
+- From reading, `late` also wrote during or just after the first catalog read that could see its new index. The added 500 ms moves the write away from that read.
+  No path from that read to a lost conflict was found, but the test would no longer show one.
+
+So a missed conflict in the product is not excluded. To decide it, repeat the old timing under load with a barrier at the start of both handlers.
