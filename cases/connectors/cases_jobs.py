@@ -79,6 +79,7 @@ add_form_case("batch", TAKE_LOOP, "QUEUE.addAll(List.of(job));")
 add_form_case("uninterruptible", build_loop("com.google.common.util.concurrent.Uninterruptibles.takeUninterruptibly(QUEUE).body().run();"))
 add_form_case("super", TAKE_LOOP, "QUEUE.addJob(job);")
 add_form_case("peek", build_loop("Job job = QUEUE.peek(); if (job == null) Thread.sleep(5); else { job.body().run(); QUEUE.remove(); }"))
+add_form_case("monitored", "{" + build_loop("QUEUE.peek(); Thread.sleep(10);") + "}" + build_loop("Job job = QUEUE.poll(); if (job == null) Thread.sleep(100); else job.body().run();"))
 POLLING_JOB = "TIMER.scheduleWithFixedDelay(() -> { for (Job job; (job = QUEUE.poll()) != null; ) job.body().run(); }, 20, 20, TimeUnit.MILLISECONDS);"
 QUEUED_DEPOSIT = "QUEUE.put(new Job(() -> writeBalance(key, readBalance(key) + r.amount()))); done.complete(0L);"
 add_form_case("scheduled", POLLING_JOB)
