@@ -15,7 +15,6 @@ import io.raceproof.oracle.outcome.StepAccess;
 import io.raceproof.oracle.outcome.Tokens;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.config.ResourceDeclaration;
-import io.raceproof.protocol.finding.Severity;
 import io.raceproof.protocol.run.Perturbation;
 import java.util.Comparator;
 import java.util.List;
@@ -46,14 +45,18 @@ record MaskedDifferences(Comparison raw, HiddenDifferences.Prover prover) {
   }
 
   /**
-   * Both requests may mean to copy the current id, such as a revision, unless that changes a
-   * decision.
+   * Both requests may mean to copy the current id, such as a revision, and no run tells that from a
+   * mistaken id. So only a declaration decides.
    */
   private Judgment judgeSharedId(String id) {
     Judgment judgment = prover.judgeLabeled(NoiseLabel.ofId(id));
+    Observation suspect = raw.getSuspect();
     if (judgment instanceof Judgment.Harmful harmful
-        && harmful.diagnosis().severity() == Severity.LOW) {
-      Observation suspect = raw.getSuspect();
+        && suspect
+            .streamCells()
+            .noneMatch(
+                cell ->
+                    suspect.collectWords(cell).contains(id) && raw.getContext().isBusiness(cell))) {
       Cell copy =
           suspect
               .streamCells()
@@ -63,6 +66,9 @@ record MaskedDifferences(Comparison raw, HiddenDifferences.Prover prover) {
                       cell ->
                           suspect.streamWrites(cell).mapToInt(StepAccess::index).max().orElse(-1)))
               .orElseThrow();
+      if (raw.getContext().isDeclared(copy, ResourceDeclaration.Kind.BOOKKEEPING)) {
+        return new Judgment.Benign(copy.getKey().key() + " is declared as bookkeeping");
+      }
       return new Judgment.Undecided(
           harmful.diagnosis().summary() + ", but the requests may only copy the current value",
           Remedies.declareCell(raw, copy));

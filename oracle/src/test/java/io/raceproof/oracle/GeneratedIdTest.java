@@ -10,9 +10,16 @@ import org.junit.jupiter.api.Test;
 class GeneratedIdTest {
   private static final List<String> AMOUNTS = List.of("70", "80");
 
+  /** Two correct charges that both name the current revision have the same runs. */
   @Test
-  void reportsTwoChargesOfOneGeneratedOrder() {
-    assertThat(createCheckout(/* rereads= */ true).judgeAllInterleavings(false))
+  void leavesTwoChargesWithOneIdUndecidedUntilItsKeyIsDeclared() {
+    assertThat(createCheckout(/* rereads= */ true).judgeAllInterleavings(true))
+        .noneMatch(Judgment.Harmful.class::isInstance)
+        .anyMatch(Judgment.Undecided.class::isInstance);
+    assertThat(
+            createCheckout(/* rereads= */ true)
+                .withResource("current:*", ResourceDeclaration.Kind.BUSINESS)
+                .judgeAllInterleavings(false))
         .anyMatch(Judgment.Harmful.class::isInstance);
   }
 

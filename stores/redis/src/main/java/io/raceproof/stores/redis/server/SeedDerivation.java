@@ -104,9 +104,25 @@ final class SeedDerivation {
         && increments.get(index + 2).repeatsCommandOf(first)) {
       index += 2;
     }
-    if (index > 0 && increments.get(index).effect instanceof KeyEffect.CellAccess last) {
+    if (index > 0
+        && increments.get(index).effect instanceof KeyEffect.CellAccess last
+        && haveOthersNoNetEffect(first, observations)
+        && haveOthersNoNetEffect(
+            first, observations.subList(0, observations.indexOf(increments.get(index))))) {
       getHistory(first.getKey()).applyEffect(convertToRead(last, last.before()));
     }
+  }
+
+  /** A replayed actor repeats its own change, so the seed must not contain it. */
+  private static boolean haveOthersNoNetEffect(Observation first, List<Observation> observations) {
+    List<Observation> writes =
+        observations.stream()
+            .filter(other -> other.command.getTraceId() != first.command.getTraceId())
+            .filter(other -> other.getKey().equals(first.getKey()) && other.isWrite())
+            .toList();
+    return writes.stream()
+            .allMatch(write -> write.incrementsCellOf(first) && write.computeDelta() != 0)
+        && writes.stream().mapToLong(Observation::computeDelta).sum() == 0;
   }
 
   private void applyObservation(Observation observation) {

@@ -180,6 +180,21 @@ class RedisStoreTest {
   }
 
   @Test
+  void seedsARetriedCounterWithoutAnotherActorsRelease() throws IOException {
+    client.sendCommand("SET free 0");
+    client.switchTrace(1);
+    client.recordCommand("DECR free");
+    client.recordCommand("INCR free");
+    client.switchTrace(2);
+    client.recordCommand("INCR free");
+    client.switchTrace(1);
+    client.recordCommand("DECR free");
+
+    resetToRecording();
+    assertThat(client.sendCommand("GET free")).isEqualTo("0");
+  }
+
+  @Test
   void seedsACounterLockAsItsLastAttemptFoundIt() throws IOException {
     client.sendCommand("INCR guard");
     client.recordCommand("INCR guard");
