@@ -3,18 +3,24 @@ package io.raceproof.replay.proof;
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Protocol;
+import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.run.StoreState;
 import io.raceproof.protocol.witness.ReaderSource;
 import io.raceproof.stores.api.StoreDrivers;
 import io.raceproof.stores.api.UnknownRead;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -24,6 +30,7 @@ import java.util.stream.Stream;
 final class AssumedAbsences {
   private final Set<Long> traceIds;
   private final Map<UnknownRead, Event> commandsByRead = new LinkedHashMap<>();
+  private final Map<Resource, List<Trace>> examplesByKey = new HashMap<>();
   private final Set<String> writtenPatterns = new HashSet<>();
 
   /** {@code traceIds} are those of the recorded requests, which excludes an experiment's probes. */
@@ -76,6 +83,35 @@ final class AssumedAbsences {
         .toList();
   }
 
+  /**
+   * Lists variants of the sandbox's reads with the results that production got for other entities.
+   * Each distinct result of a read is in at least one variant.
+   */
+  List<List<Event>> listResultVariants(ReaderSource readers) {
+    List<List<Event>> samplesByRead =
+        streamUnsampledReads()
+            .map(read -> listSampledResults(read.getValue(), listExamples(read, readers)))
+            .filter(samples -> !samples.isEmpty())
+            .toList();
+    return IntStream.range(0, samplesByRead.stream().mapToInt(List::size).max().orElse(0))
+        .mapToObj(
+            index ->
+                samplesByRead.stream().map(samples -> samples.get(index % samples.size())).toList())
+        .toList();
+  }
+
+  private static List<Event> listSampledResults(Event command, List<Event> examples) {
+    Operation operation = command.operation();
+    return examples.stream()
+        .filter(example -> readsOtherEntity(example, command) && !hasSameResult(example, command))
+        .map(example -> example.operation().response())
+        .distinct()
+        .map(
+            response -> operation.withContent(operation.request(), response, operation.seedHints()))
+        .map(command::withOperation)
+        .toList();
+  }
+
   /** Finds a read whose result in production is neither the sandbox's nor can be restored. */
   Optional<Verdict> findDoubt(ReaderSource readers) {
     return streamUnsampledReads()
@@ -87,7 +123,8 @@ final class AssumedAbsences {
                       .allMatch(
                           example ->
                               hasSameResult(example, read.getValue())
-                                  || isRestorable(example, read.getValue()));
+                                  || isRestorable(example, read.getValue())
+                                  || readsOtherEntity(example, read.getValue()));
             })
         .findFirst()
         .map(
@@ -111,9 +148,11 @@ final class AssumedAbsences {
                         .anyMatch(access -> access.type() == AccessType.READ));
   }
 
-  private static List<Event> listExamples(
-      Map.Entry<UnknownRead, Event> read, ReaderSource readers) {
-    return readers.findReaders(List.of(read.getKey().resource())).stream()
+  /** Each key is queried once, because production's traffic may replace its examples. */
+  private List<Event> listExamples(Map.Entry<UnknownRead, Event> read, ReaderSource readers) {
+    return examplesByKey
+        .computeIfAbsent(read.getKey().resource(), key -> readers.findReaders(List.of(key)))
+        .stream()
         .flatMap(example -> example.events().stream())
         .filter(example -> example.site().equals(read.getValue().site()))
         .toList();
@@ -121,6 +160,31 @@ final class AssumedAbsences {
 
   private static boolean hasSameResult(Event example, Event command) {
     return example.operation().response().equals(command.operation().response());
+  }
+
+  /** Whether the reply to {@code example} is also a well-formed reply to {@code command}. */
+  private static boolean readsOtherEntity(Event example, Event command) {
+    return isAnsweredRedisRead(example)
+        && isAnsweredRedisRead(command)
+        && !isRestorable(example, command)
+        && listPatterns(example).equals(listPatterns(command))
+        && StoreDrivers.findStoreDriver(Protocol.REDIS)
+            .filter(driver -> driver.canReuseResult(example, command))
+            .isPresent();
+  }
+
+  private static boolean isAnsweredRedisRead(Event command) {
+    return command.operation().protocol() == Protocol.REDIS
+        && command.kind() == EventKind.COMMAND
+        && !command.operation().response().isEmpty()
+        && command.accesses().stream().noneMatch(access -> access.type().isWrite());
+  }
+
+  private static List<String> listPatterns(Event command) {
+    return command.accesses().stream()
+        .map(access -> StoreDrivers.getPattern(access.resource().withoutField()))
+        .distinct()
+        .toList();
   }
 
   private static boolean isRestorable(Event example, Event command) {

@@ -1,5 +1,6 @@
 package io.raceproof.replay.proof;
 
+import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.finding.Verdict;
@@ -10,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Searches a new build that may read what the recording lacks, such as a version column or a row to
@@ -51,13 +53,42 @@ final class SampledRerun {
 
   /** A row that exists may rightly stop every request, as a claim does, so only a harm counts. */
   private Optional<Verdict> findDoubtOnAbsentState() throws IOException {
-    Optional<Verdict> doubt = absences.findDoubt(options.readers());
+    Optional<Verdict> doubt = findDoubtOnSampledResults();
     if (doubt.isPresent() || !seed.adoptAbsentState(options.readers()) || !canLoadSeed()) {
       return doubt;
     }
     return Optional.of(createExploration().explore())
         .filter(Verdict.Confirmed.class::isInstance)
         .map(this::describeSampledHarm);
+  }
+
+  /**
+   * Another entity's value may stop the requests, so its search must clear the build by itself. It
+   * may also lead them to further unrecorded keys, which the next round loads.
+   */
+  private Optional<Verdict> findDoubtOnSampledResults() throws IOException {
+    List<List<Event>> testedVariants = List.of();
+    for (int round = 0; round < MAX_ROUND_COUNT; round++) {
+      Optional<Verdict> doubt = absences.findDoubt(options.readers());
+      List<List<Event>> variants = absences.listResultVariants(options.readers());
+      if (doubt.isPresent() || variants.equals(testedVariants)) {
+        return doubt;
+      }
+      List<Event> exactReads = absences.listObservations(options.readers());
+      for (List<Event> variant : variants) {
+        seed.setObservations(Stream.concat(exactReads.stream(), variant.stream()).toList());
+        Verdict verdict = createExploration().explore();
+        if (!verdict.dismissesWitness()) {
+          return Optional.of(describeSampledHarm(verdict));
+        }
+      }
+      testedVariants = variants;
+    }
+    return Optional.of(
+        new Verdict.Inconclusive(
+            "The new build reads a chain of at least %d keys that the recording does not show: %s"
+                .formatted(MAX_ROUND_COUNT, seed.describeSamples()),
+            "check the fix, and delete the report"));
   }
 
   private Verdict describeSampledHarm(Verdict harm) {

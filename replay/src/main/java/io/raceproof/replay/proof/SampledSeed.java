@@ -65,6 +65,7 @@ final class SampledSeed implements Seed {
             observations.stream().flatMap(read -> read.accesses().stream()).map(Access::resource))
         .flatMap(Function.identity())
         .map(cell -> (cell.key() + " " + cell.field()).strip())
+        .distinct()
         .collect(Collectors.joining(", "));
   }
 
@@ -95,8 +96,15 @@ final class SampledSeed implements Seed {
   boolean adoptAbsentState(ReaderSource readers) {
     List<StoreState.Entry> absentRows = absences.listRows();
     absentRows.forEach(row -> rows.putIfAbsent(row.key(), row));
-    observations.addAll(absences.listObservations(readers));
-    return !absentRows.isEmpty() || !observations.isEmpty();
+    List<Event> exactReads = absences.listObservations(readers);
+    observations.addAll(exactReads);
+    return !absentRows.isEmpty() || !exactReads.isEmpty();
+  }
+
+  /** Replaces the reads whose results each reset restores. The last read of a key prevails. */
+  void setObservations(List<Event> reads) {
+    observations.clear();
+    observations.addAll(reads);
   }
 
   @Override

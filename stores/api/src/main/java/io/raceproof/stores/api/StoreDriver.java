@@ -57,6 +57,11 @@ public interface StoreDriver extends ServerDriver {
    */
   String describeSyntax(Event command);
 
+  /** Whether a seed can give {@code read} the result that {@code example} got from other keys. */
+  default boolean canReuseResult(Event example, Event read) {
+    return false;
+  }
+
   /** Returns the arguments of {@code command} that the server looks up or compares. */
   List<String> listTestedValues(Event command);
 

@@ -27,6 +27,7 @@ import io.raceproof.stores.redis.model.RedisRequest;
 import io.raceproof.stores.redis.model.RedisScripts;
 import io.raceproof.stores.redis.model.RedisSeedHints;
 import io.raceproof.stores.redis.model.RedisText;
+import io.raceproof.stores.redis.model.RedisValue;
 import io.raceproof.stores.redis.model.Resp;
 import java.io.IOException;
 import java.util.Collections;
@@ -136,6 +137,20 @@ public final class RedisDriver implements StoreDriver, BrokerDriver {
     return Objects.requireNonNullElseGet(
         RedisScripts.findDigest(command),
         () -> command.name() + RedisRewriting.listKeywords(command));
+  }
+
+  /** Neither an error nor a script's reply shows the values of the keys. */
+  @Override
+  public boolean canReuseResult(Event example, Event read) {
+    RedisRequest recorded = RedisRequest.fromBytes(example.operation().request());
+    RedisRequest live = RedisRequest.fromBytes(read.operation().request());
+    return !recorded.transaction()
+        && !live.transaction()
+        && !RedisScripts.isScript(live.commands().get(0))
+        && !(Resp.decodeValue(example.operation().response()) instanceof RedisValue.ErrorReply)
+        && describeSyntax(example).equals(describeSyntax(read))
+        && recorded.commands().get(0).arguments().size()
+            == live.commands().get(0).arguments().size();
   }
 
   @Override

@@ -1,0 +1,18 @@
+"""Lost updates whose FIXED build adds a lock and reads a Redis key that exists for each entity. Run with --fix."""
+from model import Case
+from cases_weaklocks import ADD_TO_ROW, REPLY, ROW
+
+
+def add_case(name, setup, lock_condition):
+    lock = f'if (FIXED && {lock_condition}) queryRow("select balance from @wallets where id = ? for update", id); '
+    Case(name, **{**ROW, "create": setup + ROW["create"]}, first="return tx.execute(t -> { " + lock + ADD_TO_ROW + REPLY + " });")
+
+
+# Correct fixes.
+add_case("entityvalue", 'setValue("locking:" + id, "on"); ', '!"off".equals(getValue("locking:" + id))')
+add_case("entityhash", '$H.put(toKey("settings:" + id), "locale", "de"); ', '!$H.entries(toKey("settings:" + id)).containsKey("exempt")')
+
+# Wrong fixes: production's value disables the lock.
+add_case("entityexempt", 'setValue("locking:" + id, "off"); ', '!"off".equals(getValue("locking:" + id))')
+add_case("nestedexempt", 'setValue("plan:" + id, "custom"); setValue("locking:" + id, "off"); ', '(getValue("plan:" + id) == null || !"off".equals(getValue("locking:" + id)))')
+add_case("globalexempt", 'setValue("locking", "off"); ', '!"off".equals(getValue("locking"))')
