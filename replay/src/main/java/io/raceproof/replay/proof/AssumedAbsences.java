@@ -1,5 +1,6 @@
 package io.raceproof.replay.proof;
 
+import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
@@ -70,22 +71,9 @@ final class AssumedAbsences {
         .toList();
   }
 
-  /** Lists production's examples of the very commands, where they got another result. */
-  List<Event> listObservations(ReaderSource readers) {
-    return streamUnsampledReads()
-        .flatMap(
-            read ->
-                listExamples(read, readers).stream()
-                    .filter(
-                        example ->
-                            isRestorable(example, read.getValue())
-                                && !hasSameResult(example, read.getValue())))
-        .toList();
-  }
-
   /**
-   * Lists variants of the sandbox's reads with the results that production got for other entities.
-   * Each distinct result of a read is in at least one variant.
+   * Lists variants of the sandbox's reads with the other results that production got. Each distinct
+   * result of a read is in at least one variant.
    */
   List<List<Event>> listResultVariants(ReaderSource readers) {
     List<List<Event>> samplesByRead =
@@ -102,14 +90,20 @@ final class AssumedAbsences {
 
   private static List<Event> listSampledResults(Event command, List<Event> examples) {
     Operation operation = command.operation();
-    return examples.stream()
-        .filter(example -> readsOtherEntity(example, command) && !hasSameResult(example, command))
-        .map(example -> example.operation().response())
-        .distinct()
-        .map(
-            response -> operation.withContent(operation.request(), response, operation.seedHints()))
-        .map(command::withOperation)
-        .toList();
+    Map<Bytes, Event> samplesByResponse = new LinkedHashMap<>();
+    for (Event example : examples) {
+      Bytes response = example.operation().response();
+      if (isRestorable(example, command)) {
+        samplesByResponse.put(response, example);
+      } else if (readsOtherEntity(example, command)) {
+        samplesByResponse.putIfAbsent(
+            response,
+            command.withOperation(
+                operation.withContent(operation.request(), response, operation.seedHints())));
+      }
+    }
+    samplesByResponse.remove(operation.response());
+    return List.copyOf(samplesByResponse.values());
   }
 
   /** Finds a read whose result in production is neither the sandbox's nor can be restored. */
@@ -155,6 +149,11 @@ final class AssumedAbsences {
         .stream()
         .flatMap(example -> example.events().stream())
         .filter(example -> example.site().equals(read.getValue().site()))
+        // One site may read Redis keys of several patterns.
+        .filter(
+            example ->
+                example.operation().protocol() != Protocol.REDIS
+                    || listPatterns(example).equals(listPatterns(read.getValue())))
         .toList();
   }
 
@@ -166,8 +165,6 @@ final class AssumedAbsences {
   private static boolean readsOtherEntity(Event example, Event command) {
     return isAnsweredRedisRead(example)
         && isAnsweredRedisRead(command)
-        && !isRestorable(example, command)
-        && listPatterns(example).equals(listPatterns(command))
         && StoreDrivers.findStoreDriver(Protocol.REDIS)
             .filter(driver -> driver.canReuseResult(example, command))
             .isPresent();

@@ -11,7 +11,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Searches a new build that may read what the recording lacks, such as a version column or a row to
@@ -54,7 +53,7 @@ final class SampledRerun {
   /** A row that exists may rightly stop every request, as a claim does, so only a harm counts. */
   private Optional<Verdict> findDoubtOnAbsentState() throws IOException {
     Optional<Verdict> doubt = findDoubtOnSampledResults();
-    if (doubt.isPresent() || !seed.adoptAbsentState(options.readers()) || !canLoadSeed()) {
+    if (doubt.isPresent() || !seed.adoptAbsentState() || !canLoadSeed()) {
       return doubt;
     }
     return Optional.of(createExploration().explore())
@@ -63,8 +62,8 @@ final class SampledRerun {
   }
 
   /**
-   * Another entity's value may stop the requests, so its search must clear the build by itself. It
-   * may also lead them to further unrecorded keys, which the next round loads.
+   * A loaded value may stop the requests, so its search must clear the build by itself. It may also
+   * lead them to further unrecorded keys, which the next round loads.
    */
   private Optional<Verdict> findDoubtOnSampledResults() throws IOException {
     List<List<Event>> testedVariants = List.of();
@@ -74,9 +73,8 @@ final class SampledRerun {
       if (doubt.isPresent() || variants.equals(testedVariants)) {
         return doubt;
       }
-      List<Event> exactReads = absences.listObservations(options.readers());
       for (List<Event> variant : variants) {
-        seed.setObservations(Stream.concat(exactReads.stream(), variant.stream()).toList());
+        seed.setObservations(variant);
         Verdict verdict = createExploration().explore();
         if (!verdict.dismissesWitness()) {
           return Optional.of(describeSampledHarm(verdict));

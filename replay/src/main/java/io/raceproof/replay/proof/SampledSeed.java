@@ -92,13 +92,11 @@ final class SampledSeed implements Seed {
     return adopted;
   }
 
-  /** Adds the rows and values that the runs took as absent, and returns whether there was one. */
-  boolean adoptAbsentState(ReaderSource readers) {
+  /** Adds the rows that the runs took as absent, and returns whether there was one. */
+  boolean adoptAbsentState() {
     List<StoreState.Entry> absentRows = absences.listRows();
     absentRows.forEach(row -> rows.putIfAbsent(row.key(), row));
-    List<Event> exactReads = absences.listObservations(readers);
-    observations.addAll(exactReads);
-    return !absentRows.isEmpty() || !exactReads.isEmpty();
+    return !absentRows.isEmpty();
   }
 
   /** Replaces the reads whose results each reset restores. The last read of a key prevails. */
@@ -131,7 +129,7 @@ final class SampledSeed implements Seed {
   public List<UnknownRead> findUnknownReads(List<Event> runEvents) {
     List<UnknownRead> open =
         original.findUnknownReads(runEvents).stream()
-            .filter(read -> !isCovered(read.sample()))
+            .filter(read -> !isCovered(read.sample()) && !isRestored(read, runEvents))
             .toList();
     for (UnknownRead read : open) {
       if (!read.incidental() && !read.sample().isEmpty() && !createsRow(read, runEvents)) {
@@ -147,6 +145,21 @@ final class SampledSeed implements Seed {
   @Override
   public List<Event> resolveAccesses(List<Event> runEvents) throws IOException {
     return original.resolveAccesses(runEvents);
+  }
+
+  /** Whether the command of {@code read} got the result of a loaded observation. */
+  private boolean isRestored(UnknownRead read, List<Event> runEvents) {
+    return observations.stream()
+        .map(Event::operation)
+        .anyMatch(
+            loaded ->
+                runEvents.stream()
+                    .filter(event -> event.getId().equals(read.command()))
+                    .map(Event::operation)
+                    .anyMatch(
+                        live ->
+                            live.request().equals(loaded.request())
+                                && live.response().equals(loaded.response())));
   }
 
   private boolean isCovered(StateSample sample) {

@@ -192,6 +192,9 @@ public final class TraceBuilder {
   }
 
   private static List<Bytes> splitWords(String line) {
+    if (line.isEmpty()) {
+      return List.of();
+    }
     return Stream.of(line.split(" ")).map(Bytes::ofUtf8).toList();
   }
 
