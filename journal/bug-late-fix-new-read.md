@@ -4,5 +4,6 @@
 - **How it showed.** A build fixed a double charge with `FOR UPDATE`, and also read `locale:<order id>`. The rerun asked for a recorded request of the new build, and such requests changed nothing.
 - **Cause.** A regression from [bug-rerun-assumes-absent](bug-rerun-assumes-absent.md). An example needed the sandbox's result or an identical request, and production never reads an old order's key again.
 - **Fix.** The result of the same read for another entity is loaded under the replayed key. Each distinct result gets a search, which must clear the build.
+- **Also fixed.** The new case `globalexempt` became `fixed` although production's value disabled its lock. A loaded value still counted as unknown, so the harm was undecided and then dropped. Reads of two patterns at one site also rejected each other's examples.
 - **Cost.** One search for each result. The examples may lack a value that disables the fix. Scripts, transactions and SQL queries without a unique key still need the sandbox's result or, in Redis, an identical request.
-- **Test.** `AssumedAbsencesTest` and the group `cleared/new-reads`.
+- **Test.** `AssumedAbsencesTest` and the group `cleared/weak-settings`.

@@ -3,6 +3,7 @@ package io.raceproof.replay.proof;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.witness.ReaderSource;
 import io.raceproof.replay.plan.TraceBuilder;
 import io.raceproof.stores.api.UnknownRead;
@@ -32,13 +33,15 @@ class AssumedAbsencesTest {
             "HGETALL settings:3 -> [locking on]",
             "HGETALL settings:4 -> [locking off]",
             "HGETALL settings:5 -> [locking on]",
+            "HGETALL profile:5 -> [locale de]",
             "HGETALL settings:6 -> []");
 
     assertThat(absences.findDoubt(readers)).isEmpty();
     assertThat(absences.listResultVariants(readers))
+        .extracting(variant -> variant.stream().map(Event::operation).toList())
         .containsExactly(
-            List.of(createTrace("HGETALL settings:7 -> [locking on]").getLastEvent()),
-            List.of(createTrace("HGETALL settings:7 -> [locking off]").getLastEvent()));
+            List.of(createTrace("HGETALL settings:7 -> [locking on]").getLastEvent().operation()),
+            List.of(createTrace("HGETALL settings:7 -> [locking off]").getLastEvent().operation()));
   }
 
   @Test
@@ -53,7 +56,10 @@ class AssumedAbsencesTest {
   }
 
   private static ReaderSource createReaders(String... exchanges) {
-    return keys -> Stream.of(exchanges).map(exchange -> createTrace(exchange).build()).toList();
+    return keys ->
+        Stream.of(exchanges)
+            .map(exchange -> new Trace(1, List.of(createTrace(exchange).getLastEvent())))
+            .toList();
   }
 
   private static TraceBuilder createTrace(String exchange) {
