@@ -422,7 +422,7 @@ public final class HarmOracle {
         business || found.kind() == Violation.Kind.BROKEN_INVARIANT
             ? Optional.empty()
             : new ToleratedRaces(comparison, found).findDoubt(assessment.isPresent());
-    if (tolerance.isPresent()) {
+    if (tolerance.isPresent() && findBrokenInvariant(comparison).isEmpty()) {
       return tolerance.get();
     }
     harmedCells.put(comparison.getSuspect().getSubject(), found.cells());

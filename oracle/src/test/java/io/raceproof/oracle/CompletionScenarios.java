@@ -46,6 +46,32 @@ final class CompletionScenarios {
             });
   }
 
+  /**
+   * Each request charges and reserves its amount. Over the limit, it subtracts the amount from
+   * {@code rollbackKey} and sends {@code refundBody}, in which {@code AMOUNT} is that amount.
+   */
+  static ModelScenario createChargedReservation(String rollbackKey, String refundBody) {
+    return ModelScenario.createTwin("a reservation that is charged and refunded")
+        .withValue("reserved:i1", 0)
+        .withValue("released:i1", 0)
+        .withRequests(
+            "/reserve?item=i1&amount=",
+            List.of("70", "80"),
+            (client, amount) -> {
+              client.post("/transfers", "item=i1&amount=" + amount, "");
+              client.increment("reserved:i1", Long.parseLong(amount));
+              long usedAmount =
+                  client.runLocked(
+                      () -> client.getNumber("reserved:i1") + client.getNumber("released:i1"));
+              if (usedAmount <= 100) {
+                return "approved";
+              }
+              client.increment(rollbackKey, -Long.parseLong(amount));
+              client.post("/refunded/charges", refundBody.replace("AMOUNT", amount), "");
+              return "declined";
+            });
+  }
+
   static ModelScenario createIdempotentApproval() {
     Consumer<ModelClient> completion =
         client -> {

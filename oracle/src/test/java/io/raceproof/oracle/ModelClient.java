@@ -231,18 +231,19 @@ final class ModelClient {
 
   /**
    * Applies {@code expression} as a SQL update. A {@code guarded} one matches no row if the value
-   * would not change.
+   * would not change. Returns the row count.
    */
-  void updateValue(String name, Function<String, String> expression, boolean guarded) {
-    execute(
-        name,
-        "UPDATE",
-        () -> {
-          String updated = expression.apply(store.getValue(name));
-          return guarded && updated.equals(store.getValue(name))
-              ? new Result(AccessType.FAILED_CLAIM, "0")
-              : write(name, updated, guarded ? AccessType.CLAIM : AccessType.UPDATE, "1");
-        });
+  long updateValue(String name, Function<String, String> expression, boolean guarded) {
+    return parseNumber(
+        execute(
+            name,
+            "UPDATE",
+            () -> {
+              String updated = expression.apply(store.getValue(name));
+              return guarded && updated.equals(store.getValue(name))
+                  ? new Result(AccessType.FAILED_CLAIM, "0")
+                  : write(name, updated, guarded ? AccessType.CLAIM : AccessType.UPDATE, "1");
+            }));
   }
 
   void append(String key, String value) {

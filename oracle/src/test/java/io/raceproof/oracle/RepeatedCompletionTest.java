@@ -1,6 +1,7 @@
 package io.raceproof.oracle;
 
 import static io.raceproof.oracle.CompletionScenarios.createApproval;
+import static io.raceproof.oracle.CompletionScenarios.createChargedReservation;
 import static io.raceproof.oracle.CompletionScenarios.createIdempotentApproval;
 import static io.raceproof.oracle.CompletionScenarios.createReservation;
 import static io.raceproof.oracle.CompletionScenarios.createReservationWithReleaseCounter;
@@ -9,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.raceproof.protocol.config.ResourceDeclaration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each request records its part, and the one that finds all parts completes the work. */
@@ -64,6 +66,36 @@ class RepeatedCompletionTest {
     assertThat(createReservationWithReleaseCounter().judgeAllInterleavings(true))
         .noneMatch(Judgment.Harmful.class::isInstance)
         .anyMatch(Judgment.Undecided.class::isInstance);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"released:i1", "reserved:i1"})
+  void leavesTwoRefundsOfOwnChargesUndecided(String rollbackKey) {
+    assertThat(
+            createChargedReservation(rollbackKey, "item=i1&amount=AMOUNT&reason=limit")
+                .judgeAllInterleavings(false))
+        .noneMatch(Judgment.Harmful.class::isInstance)
+        .anyMatch(Judgment.Undecided.class::isInstance);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "released:i1, item=i1&amount=50",
+    "released:i1, item=i1",
+    "unread:i1, item=i1&amount=AMOUNT"
+  })
+  void reportsTwoRefundsThatAreNoRollback(String rollbackKey, String refundBody) {
+    assertThat(createChargedReservation(rollbackKey, refundBody).judgeAllInterleavings(false))
+        .anyMatch(Judgment.Harmful.class::isInstance);
+  }
+
+  @Test
+  void reportsTwoRefundsThatBreakAnInvariant() {
+    assertThat(
+            createChargedReservation("released:i1", "item=i1&amount=AMOUNT")
+                .withInvariant("released:*", "int(value) >= -100")
+                .judgeAllInterleavings(false))
+        .anyMatch(Judgment.Harmful.class::isInstance);
   }
 
   @Test

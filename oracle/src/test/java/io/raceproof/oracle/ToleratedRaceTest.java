@@ -394,6 +394,29 @@ class ToleratedRaceTest {
     assertVerdict(laboratory.get(), List.of(business), /* reported= */ true);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, 200, false", "true, 1, false", "false, 200, true"})
+  void guardedUpdateIsReportedOnlyIfItsAnswerIgnoresTheRowCount(
+      boolean returnsRowCount, int resultCode, boolean reported) {
+    ModelLaboratory laboratory =
+        createLaboratory(
+            Map.of("level:c7", "4"),
+            (client, user) -> {
+              if (client.getNumber("level:c7") >= 5) {
+                return "{\"error\":\"limit\"}";
+              }
+              long rowCount =
+                  client.updateValue(
+                      "level:c7",
+                      level -> Long.toString(Math.min(5, Long.parseLong(level) + 1)),
+                      /* guarded= */ true);
+              return "{\"code\":%d,\"raised\":%d}"
+                  .formatted(resultCode, returnsRowCount ? rowCount : 1);
+            });
+
+    assertVerdict(laboratory, List.of(), reported);
+  }
+
   /** Only its owner's intent makes this limit soft, so its runs are those of an exceeded limit. */
   @Test
   @KnownBug("tolerated-races")

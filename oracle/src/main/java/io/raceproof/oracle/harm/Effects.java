@@ -283,7 +283,7 @@ public record Effects(Comparison comparison) {
         && (replies.size() > 1 || calls.get(0).collectArgumentWords().containsAll(receiptWords));
   }
 
-  private static boolean haveSameRoute(OutsideCall call, OutsideCall other) {
+  static boolean haveSameRoute(OutsideCall call, OutsideCall other) {
     return call.effect() != null
         && KeyPattern.inferPattern(call.getAddress())
             .equals(KeyPattern.inferPattern(other.getAddress()));

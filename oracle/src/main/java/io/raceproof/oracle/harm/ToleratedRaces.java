@@ -1,6 +1,7 @@
 package io.raceproof.oracle.harm;
 
 import io.raceproof.oracle.Judgment;
+import io.raceproof.oracle.anomaly.Acceptance;
 import io.raceproof.oracle.anomaly.Comparison;
 import io.raceproof.oracle.anomaly.Phrases;
 import io.raceproof.oracle.anomaly.RepeatedCompletion;
@@ -8,6 +9,7 @@ import io.raceproof.oracle.consequence.AbsorbingReaders;
 import io.raceproof.oracle.consequence.Convergence;
 import io.raceproof.oracle.consequence.SplitEffects;
 import io.raceproof.oracle.outcome.Cell;
+import io.raceproof.oracle.outcome.OutsideCall;
 import io.raceproof.protocol.event.AccessType;
 import java.util.List;
 import java.util.Optional;
@@ -17,10 +19,10 @@ public record ToleratedRaces(Comparison comparison, Violation violation) {
   /** {@code consequential} is whether an experiment has shown that the violation matters. */
   public Optional<Judgment.Undecided> findDoubt(boolean consequential) {
     if (violation.cells().isEmpty() || !violation.cells().stream().allMatch(Cell::isState)) {
-      return findCooldownWithEffects();
+      return findCooldownWithEffects().or(this::findRollbackWithEffects);
     }
     return describeAddedRecords(consequential)
-        .or(this::describeRollback)
+        .or(() -> describeRollback(violation.cells()))
         .or(this::describeCooldown)
         .or(this::describeAbsorption)
         .or(this::describeRotation)
@@ -94,6 +96,25 @@ public record ToleratedRaces(Comparison comparison, Violation violation) {
             });
   }
 
+  /** A request that rolls back its write, or is refused, may also compensate its own effect. */
+  private Optional<Judgment.Undecided> findRollbackWithEffects() {
+    CompensatingCalls calls = new CompensatingCalls(comparison);
+    List<OutsideCall> addedCalls = calls.listAddedEffects();
+    List<Cell> effectCells = violation.cells().stream().filter(cell -> !cell.isState()).toList();
+    if (effectCells.isEmpty() || !calls.coverCells(effectCells)) {
+      return Optional.empty();
+    }
+    boolean rolledBack =
+        describeRollback(comparison.listDifferences()).isPresent()
+            || addedCalls.stream()
+                .allMatch(call -> comparison.getAcceptance(call.getActor()) == Acceptance.REFUSED);
+    return Optional.of("each request may thereby compensate its own earlier call")
+        .filter(objection -> rolledBack)
+        .map(
+            objection ->
+                violation.withDoubt(objection, Remedies.declareInvariant(comparison)).doubt());
+  }
+
   /** Whether each call is one that a request also makes alone, and no other request repeats it. */
   private boolean hasOnlySoloEffects() {
     return violation.cells().stream()
@@ -119,8 +140,9 @@ public record ToleratedRaces(Comparison comparison, Violation violation) {
   }
 
   /** Repeated work that changes an input of its own check may offset what the request wrote. */
-  private Optional<String> describeRollback() {
-    return violation.cells().stream()
+  private Optional<String> describeRollback(List<Cell> cells) {
+    return cells.stream()
+        .filter(Cell::isState)
         .filter(new RepeatedCompletion(comparison)::writesCell)
         .filter(
             cell ->

@@ -163,7 +163,8 @@ public record UnappliedAmounts(Comparison raw) {
     if (samePath
         && refusedSerially
         && appliesAllAmounts(amounts, before, serial)
-        && claimsChange(amounts)) {
+        && claimsChange(amounts)
+        && !disclosesRefusedWrites(cell)) {
       return violation.withConsequence(
           "More is handed out than exists, and the store does not show it.");
     }
@@ -186,6 +187,33 @@ public record UnappliedAmounts(Comparison raw) {
         || actual.answer().keySet().stream()
             .filter(name -> !derivedNames.contains(name))
             .anyMatch(name -> hasAmount(actual, name, amounts.findSoloDelta().orElseThrow()));
+  }
+
+  /**
+   * Whether the store refused a write to {@code cell}, and no actor with such a write claims its
+   * change. The other actors' writes applied, so their claims are true.
+   */
+  private boolean disclosesRefusedWrites(Cell cell) {
+    List<Amounts> refusedAmounts =
+        raw.streamActors()
+            .map(actor -> new Amounts(raw, cell, actor))
+            .filter(amounts -> amounts.findSoloDelta().isPresent() && isRefusedByStore(amounts))
+            .toList();
+    return !refusedAmounts.isEmpty()
+        && refusedAmounts.stream()
+            .allMatch(amounts -> !claimsChange(amounts) || reportsZeroDelta(amounts));
+  }
+
+  /** Whether the answer has 0 at a position that holds the amount in the actor's solo run. */
+  private boolean reportsZeroDelta(Amounts amounts) {
+    Behavior actual = raw.getSuspect().getBehavior(amounts.actor());
+    Behavior alone = raw.getSoloBehavior(amounts.actor());
+    List<String> derivedNames = listDerivedPositions(amounts);
+    return actual.answer().keySet().stream()
+        .filter(name -> !derivedNames.contains(name))
+        .filter(name -> hasAmount(alone, name, amounts.findSoloDelta().orElseThrow()))
+        .flatMap(name -> Tokens.parseNumber(actual.answer().get(name)).stream())
+        .anyMatch(number -> number.signum() == 0);
   }
 
   /** Lists the positions of the answer that change with the initial number, apart from noise. */
