@@ -137,6 +137,8 @@ class SqlTopologyIT extends VerdictFixture {
           List.of(
               "--no-defaults",
               "--datadir=" + directory.resolve("data" + portOffset),
+              // A starting server deletes every temporary table in its tmpdir.
+              "--tmpdir=" + directory.resolve("data" + portOffset),
               "--innodb-log-file-size=8M",
               "--innodb-use-native-aio=0");
       runProgram(
