@@ -30,7 +30,7 @@ def run_mixed_mariadb_finding(cluster, control):
 
 def race_mariadb_agents(cluster, control, accepts_alert):
     use_account_server(cluster)
-    options = ["--no-defaults", f"--datadir={cluster.directory}/mariadb", "--user=root"]
+    options = ["--no-defaults", f"--datadir={cluster.directory}/mariadb", f"--tmpdir={cluster.directory}", "--user=root"]
     subprocess.run(["mariadb-install-db", *options], check=True, capture_output=True)
     port = cluster.base_port + 42
     cluster.launch_process("mariadb", ["/usr/sbin/mariadbd", *options, f"--port={port}", f"--bind-address={LOOPBACK}", f"--socket={cluster.directory}/socket", "--skip-name-resolve"])

@@ -29,14 +29,17 @@ final class DatabaseServer {
       rm -rf sql && initdb -D sql --auth=trust --username=root --encoding=UTF8 --no-locale --no-sync &&
       exec postgres -D sql -h 127.0.0.1 -p "$1" -k '' -F -N 500 --shared_buffers=32MB
       """;
+  // A starting MariaDB server deletes every temporary table in its tmpdir, including other servers'.
   private static final String MARIADB_SCRIPT =
       """
+      export TMPDIR="$PWD/sql-tmp" && mkdir -p "$TMPDIR" &&
       rm -rf sql && mariadb-install-db --no-defaults --datadir="$PWD/sql" --skip-test-db \\
         --skip-name-resolve --auth-root-authentication-method=normal &&
       exec mariadbd %s
       """;
   private static final String MYSQL_SCRIPT =
       """
+      export TMPDIR="$PWD/sql-tmp" && mkdir -p "$TMPDIR" &&
       rm -rf sql && mysqld --no-defaults --datadir="$PWD/sql" --initialize-insecure &&
       exec mysqld %s --mysqlx=OFF
       """;
