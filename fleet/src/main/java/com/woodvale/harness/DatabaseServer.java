@@ -29,7 +29,8 @@ final class DatabaseServer {
       rm -rf sql && initdb -D sql --auth=trust --username=root --encoding=UTF8 --no-locale --no-sync &&
       exec postgres -D sql -h 127.0.0.1 -p "$1" -k '' -F -N 500 --shared_buffers=32MB
       """;
-  // A starting MariaDB server deletes every temporary table in its tmpdir, including other servers'.
+  // A starting MariaDB server deletes every temporary table in its tmpdir, including other
+  // servers'.
   private static final String MARIADB_SCRIPT =
       """
       export TMPDIR="$PWD/sql-tmp" && mkdir -p "$TMPDIR" &&

@@ -60,7 +60,7 @@ final class Reproduction {
     if (options.provenSchedule() != null || options.provenCauses().isReported(repeated)) {
       return repeated;
     }
-    for (List<Integer> order : references.listFullOrders(context.plan())) {
+    for (List<Integer> order : references.listOrders()) {
       references.checkRepeatable(order);
     }
     if (options.recordedBuild()) {

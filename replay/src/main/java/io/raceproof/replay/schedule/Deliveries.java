@@ -42,6 +42,7 @@ final class Deliveries {
   private final RunLog log;
   private final List<Integer> activeActors;
   private final Broadcasts broadcasts;
+  private final AbsentConsumers absentConsumers;
   private final List<PendingMessage> pending = new ArrayList<>();
 
   /** The messages that a poll has returned, but whose handlers wait for a thread. */
@@ -58,10 +59,14 @@ final class Deliveries {
   /** Whether a message waits for a scheduled job that cannot poll. */
   private boolean jobStalled;
 
-  Deliveries(RunContext context, RunLog log, List<Integer> activeActors) {
+  /** Whether a message waits for a consumer that has not polled in this run. */
+  private boolean consumerAbsent;
+
+  Deliveries(RunContext context, RunLog log, Schedule schedule) {
     this.context = context;
     this.log = log;
-    this.activeActors = activeActors;
+    activeActors = schedule.actorOrder();
+    absentConsumers = new AbsentConsumers(context, schedule);
     broadcasts = new Broadcasts(context, log, this::isActive);
   }
 
@@ -142,11 +147,16 @@ final class Deliveries {
         || pending.stream().anyMatch(message -> message.isInjected() || queueStalled);
   }
 
+  boolean hasAbsentConsumer() {
+    return consumerAbsent;
+  }
+
   /** {@code readiness} says whether a recorded entry may start. */
   List<Move> listMoves(List<Gate> gates, Function<Event, Move.Readiness> readiness)
       throws IOException {
     List<Move> moves = new ArrayList<>(broadcasts.listMoves(gates, readiness));
     jobStalled = false;
+    consumerAbsent = false;
     for (PendingMessage message : pending) {
       boolean queuedBehind =
           !message.isInjected()
@@ -185,6 +195,10 @@ final class Deliveries {
                   emptyPollCount++;
                   releasePoll(polls.get(0), null);
                 }));
+      } else if (absentConsumers.awaitConsumer(message)) {
+        return listMoves(context.testbed().listGates(), readiness);
+      } else {
+        consumerAbsent |= absentConsumers.lacksConsumer(message);
       }
     }
     for (Gate gate : gates) {
@@ -271,6 +285,7 @@ final class Deliveries {
 
   private void deliverMessage(Gate.Poll poll, PendingMessage message) throws IOException {
     pending.remove(message);
+    absentConsumers.addDelivery(message);
     Set<Long> earlierGateIds =
         context.testbed().listGates().stream().map(Gate::id).collect(Collectors.toSet());
     releasePoll(poll, message.toMessage());
@@ -284,6 +299,7 @@ final class Deliveries {
   private void startHandler(Gate.Delivery gate, PendingMessage message) {
     pending.remove(message);
     fetched.remove(message);
+    absentConsumers.addDelivery(message);
     // One entry can hold a batch of messages.
     pending.removeAll(
         pending.stream()

@@ -50,7 +50,7 @@ final class MoveFinder {
     this.log = log;
     testbed = context.testbed();
     plan = context.plan();
-    deliveries = new Deliveries(context, log, schedule.actorOrder());
+    deliveries = new Deliveries(context, log, schedule);
     timeouts = new RecordedTimeouts(context, log);
     pause = new PauseClock(schedule, log, context.stores());
     conflicts = new ConflictInjector(schedule, log, context.stores());
@@ -87,10 +87,8 @@ final class MoveFinder {
           "wait for a later occurrence");
     }
     Verdict.Inconclusive doubt = calls.getDoubt();
-    return doubt == null && deliveries.hasUndeliveredRoot()
-        ? new Verdict.Inconclusive(
-            "No consumer in the sandbox polled for a recorded message",
-            "check that the catalog entry starts the service's consumers")
+    return doubt == null && (deliveries.hasUndeliveredRoot() || deliveries.hasAbsentConsumer())
+        ? AbsentConsumers.createFailure(deliveries.hasUndeliveredRoot()).toVerdict()
         : doubt;
   }
 

@@ -12,6 +12,11 @@ public interface PrivateBroker extends PrivateServer {
     return false;
   }
 
+  /** Whether {@code poll} comes from a consumer of the kind that got {@code recordedDelivery}. */
+  default boolean isConsumerOf(Operation poll, Event recordedDelivery) {
+    return canReceive(poll, recordedDelivery);
+  }
+
   /** Whether {@code poll} would return a message that this run published. */
   default boolean hasMessage(Operation poll, String consumerId) throws IOException {
     return false;

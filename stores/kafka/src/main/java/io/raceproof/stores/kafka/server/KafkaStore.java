@@ -2,6 +2,7 @@ package io.raceproof.stores.kafka.server;
 
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Completion;
+import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.stores.api.InMemoryBroker;
 import io.raceproof.stores.api.QueuedMessage;
@@ -70,11 +71,19 @@ final class KafkaStore extends InMemoryBroker {
   }
 
   @Override
+  public boolean isConsumerOf(Operation poll, Event recordedDelivery) {
+    return KafkaOperation.fromOperation(poll)
+        .consumer()
+        .group()
+        .equals(KafkaOperation.fromOperation(recordedDelivery.operation()).consumer().group());
+  }
+
+  @Override
   public synchronized boolean canDeliver(Operation poll, String processId, QueuedMessage message) {
     ConsumerIdentity consumer = KafkaOperation.fromOperation(poll).consumer();
     ConsumerIdentity recorded =
         KafkaOperation.fromOperation(message.entry().operation()).consumer();
-    return consumer.group().equals(recorded.group())
+    return isConsumerOf(poll, message.entry())
         && canActAs(consumer.id(), recorded.id())
         && listRecords(consumer, message).stream()
             .allMatch(

@@ -1,6 +1,7 @@
 package io.raceproof.stores.rabbitmq.server;
 
 import io.raceproof.protocol.event.Completion;
+import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.stores.api.InMemoryBroker;
 import io.raceproof.stores.api.QueuedMessage;
@@ -25,10 +26,17 @@ final class RabbitStore extends InMemoryBroker {
   }
 
   @Override
+  public boolean isConsumerOf(Operation poll, Event recordedDelivery) {
+    return RabbitOperation.fromOperation(poll)
+        .queues()
+        .containsAll(RabbitOperation.fromOperation(recordedDelivery.operation()).queues());
+  }
+
+  @Override
   public boolean canDeliver(Operation poll, String processId, QueuedMessage message) {
     RabbitOperation channel = RabbitOperation.fromOperation(poll);
     RabbitOperation recorded = RabbitOperation.fromOperation(message.entry().operation());
-    return channel.queues().containsAll(recorded.queues())
+    return isConsumerOf(poll, message.entry())
         && canActAs(channel.channelId(), recorded.channelId());
   }
 

@@ -1,0 +1,59 @@
+package io.raceproof.system.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.example.deployed.LateConsumerScenarios;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import redis.clients.jedis.Jedis;
+
+/** Verdicts that depend on a consumer which is not yet polling when a sandbox's run starts. */
+class LateConsumerIT extends VerdictFixture {
+  @Test
+  void waitsForAConsumerThatStartsLate() throws Exception {
+    raceWithSandboxDelay(Duration.ofSeconds(2), List.of("credit", "credit-fixed"));
+    waitForVerdicts(List.of("credit"), List.of("credit-fixed"), "refuted");
+  }
+
+  @Test
+  void decidesNothingWithoutTheConsumer() throws Exception {
+    raceWithSandboxDelay(Duration.ofDays(1), List.of("credit-fixed"));
+    waitForVerdicts(List.of(), List.of("credit-fixed"), "inconclusive");
+    assertThat(listFindings().toString()).contains("polled for a published message");
+  }
+
+  private void raceWithSandboxDelay(Duration delay, List<String> scenarios) throws Exception {
+    startProcess(
+        "redis", "redis-server", "--bind", "127.0.0.1", "--port", servicePort + 1, "--save", "");
+    waitForPort(servicePort + 1);
+    try (Jedis redis = new Jedis("127.0.0.1", servicePort + 1)) {
+      for (String scenario : scenarios) {
+        String key = scenario + ":" + ENTITY_ID;
+        redis.mset(key, "4250", key + ":ledger", "4250");
+      }
+    }
+    Files.writeString(getDelayFile(), "1");
+    startService(writeConfiguration("cluster", Map.of()));
+    Files.writeString(getDelayFile(), Long.toString(delay.toMillis()));
+    sendRequests(scenarios, 2);
+  }
+
+  private Path getDelayFile() {
+    return directory.resolve("delay.txt");
+  }
+
+  @Override
+  protected List<Object> listArguments() {
+    return List.of(
+        "-cp",
+        CLASS_PATH,
+        LateConsumerScenarios.class.getName(),
+        servicePort,
+        servicePort + 1,
+        getDelayFile());
+  }
+}
