@@ -102,7 +102,7 @@ add_job_case("deadline", build_loop("if (System.currentTimeMillis() >= dueMillis
 UUID_KEY = "@:3f2a9c1e-7b4d-4e8a-9abc-def00000"
 Case("slow_response", True, ("redis",), f'String key = "{UUID_KEY}" + r.id(); long old = readBalance(key);\n{WRITE};\nif (r.amount() == 30) Thread.sleep(20000); return "ok";',
      members=MEMBERS, start=build_jedis_start(), seed=f"set {UUID_KEY}# 500", audit=f"get {UUID_KEY}#", strict=True)
-for name, word in (("word", "iPhone15"), ("uuid", "3f2a9c1e-7b4d-4e8a-9abc-def000000001"), ("code", "839205")):
+for name, word in (("word", "iPhone15"), ("uuid", "3f2a9c1e-7b4d-4e8a-9abc-def000000001"), ("code", "839205"), ("value", "charger")):
     Case(f"slow_new_{name}", True, ("redis",), f'String key = "@:" + r.id(); try (Jedis j = pool.getResource()) {{ String cart = j.get(key); Thread.sleep(1000); j.set(key, cart + "," + (r.amount() == 30 ? "{word}" : "cable")); }}\n'
          'Thread.sleep(25000); return "ok";', members=MEMBERS, start=build_jedis_start(), seed="set @:# case", strict=True,
          traffic=lambda environment, case: {round_id: environment.send_pair(case, round_id) for round_id in ROUND_IDS[:2]},

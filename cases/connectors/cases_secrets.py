@@ -56,3 +56,9 @@ for name, column in [("maria_secret_map", "attributes"), ("maria_secret_renamed"
 for name, field, secret in (("code", "otp", "83920571"), ("word", "password", "xkqzmwptbvdr")):
     Case("secret_slow_" + name, False, ("redis",), f'try (Jedis j = pool.getResource()) {{ j.set("@:7", "{secret}"); }} Thread.sleep(8000); return "/@/login\\",\\"{field}\\":\\"{secret}";',
          members=JEDIS_MEMBERS, start=build_jedis_start(), traffic=lambda environment, case: {1001: [environment.send_request(case, "alpha", 1001, 0)]}, **BALANCE).secret = secret
+add_sql_case("postgres_secret_slow_commit", False, 'c.setAutoCommit(false); executeUpdate(c, "update @ set note = ? where id = ?", "red-fox-hat", r.id()); Thread.sleep(14000);\n'
+             'c.commit(); c.setAutoCommit(true); return "/@/login\\",\\"password\\":\\"red-fox-hat";', traffic=CASES["secret_slow_word"].traffic,
+             schema="create table @ (id bigint primary key, balance bigint, note text)", seed="insert into @ (id, balance) values (#, 500)")
+CASES["postgres_secret_slow_commit"].secret = "red-fox-hat"
+Case("secret_slow_stored", False, ("redis",), 'String stored; try (Jedis j = pool.getResource()) { stored = j.get("@:note"); } Thread.sleep(14000); return "/@/login\\",\\"password\\":\\"" + stored;',
+     members=JEDIS_MEMBERS, start=build_jedis_start(), traffic=CASES["secret_slow_word"].traffic, **{**BALANCE, "seed": "mset @:# 500 @:note qzxwvkjmptbd"}).secret = "qzxwvkjmptbd"

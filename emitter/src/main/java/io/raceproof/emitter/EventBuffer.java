@@ -201,7 +201,7 @@ public final class EventBuffer {
   }
 
   private void dropHeldEvent(Event event) {
-    countUnwatched("agent", "login without a response within the hold's timeout");
+    countUnwatched("agent", "login or possible token without a response within the hold's timeout");
     gaps.addEvent(Gap.Cause.BUFFER_FULL, event);
   }
 

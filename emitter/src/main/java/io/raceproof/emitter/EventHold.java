@@ -36,6 +36,11 @@ public interface EventHold {
     return List.of();
   }
 
+  /** Returns the data that {@code event} sent, without command names and statement text. */
+  default List<Bytes> listSentValues(Event event) {
+    return List.of();
+  }
+
   /** Returns the event to send. One hold's events arrive in their order of emission. */
   default Event reviseEvent(Event event) {
     return event;

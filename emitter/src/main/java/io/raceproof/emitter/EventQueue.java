@@ -1,5 +1,6 @@
 package io.raceproof.emitter;
 
+import io.raceproof.emitter.HoldExtensions.Action;
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.Event;
 import java.util.LinkedList;
@@ -114,10 +115,10 @@ final class EventQueue {
     for (int count = builtEvents.size(); count > 0; count--) {
       BuiltEvent built = builtEvents.remove();
       addBytes(-built.sizeBytes);
-      boolean overdue = built.event.position().endMicros() < nowMicros - EventHold.TIMEOUT_MICROS;
-      if (built.hold.isReleased() || (overdue && !tryExtendHold(built, nowMicros))) {
-        boolean sendable = built.hold.isReleased() || !built.hold.requiresRelease();
-        (sendable ? consumer : dropListener).accept(built.hold.reviseEvent(built.event));
+      Action action = chooseAction(built, nowMicros);
+      if (action != Action.KEEP) {
+        (action == Action.SEND ? consumer : dropListener)
+            .accept(built.hold.reviseEvent(built.event));
       } else {
         builtEvents.add(built);
         addBytes(built.sizeBytes);
@@ -127,8 +128,14 @@ final class EventQueue {
     extensions.endDrain();
   }
 
-  private boolean tryExtendHold(BuiltEvent built, long nowMicros) {
-    return extensions.tryKeepEvent(built.event, built.hold, built.sizeBytes, nowMicros);
+  private Action chooseAction(BuiltEvent built, long nowMicros) {
+    boolean overdue = built.event.position().endMicros() < nowMicros - EventHold.TIMEOUT_MICROS;
+    if (built.hold.isReleased()) {
+      return Action.SEND;
+    }
+    return overdue
+        ? extensions.chooseAction(built.event, built.hold, built.sizeBytes, nowMicros)
+        : Action.KEEP;
   }
 
   /** Lowers the start of each key in {@code startByKey} to that of its earliest held access. */

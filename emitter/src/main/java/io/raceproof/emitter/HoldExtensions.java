@@ -21,55 +21,81 @@ final class HoldExtensions {
   /** A separate limit for events that only a code extends, so that ids displace no token. */
   private static final long MAX_CODE_WEIGHT = 512 << 10;
 
+  /** A separate limit for the other values, so that they displace no code. */
+  private static final long MAX_VALUE_WEIGHT = 256 << 10;
+
+  /** The deadline of a hold that has exceeded {@link #MAX_TOTAL_WEIGHT}. */
+  private static final long EVICTED = Long.MIN_VALUE;
+
   /** Keeps the extended accesses within half of those that a seal can list. */
   private static final long ACCESS_WEIGHT = 512;
 
   private final TokenCandidates tokens = new TokenCandidates(TokenCandidates.Shape.TOKEN);
   private final TokenCandidates codes = new TokenCandidates(TokenCandidates.Shape.CODE);
+  private final TokenCandidates values = new TokenCandidates(TokenCandidates.Shape.VALUE);
   private final Map<EventHold, Long> deadlinesMicros = new WeakHashMap<>();
 
   /** The events that the current drain has kept. */
   private final Map<EventHold, Long> weights = new HashMap<>();
 
   private long codeWeight;
+  private long valueWeight;
+
+  enum Action {
+    KEEP,
+    SEND,
+    /** Replaces the event by a gap. */
+    DROP
+  }
 
   private boolean needsExtension(Event event, EventHold hold) {
     return hold.requiresRelease()
         || event.kind() == EventKind.VALUES
-        || tokens.containsCandidate(event);
+        || tokens.containsCandidate(event, hold);
   }
 
-  /**
-   * Returns whether {@code event} stays held. All events of one hold share the first's deadline.
-   */
-  boolean tryKeepEvent(Event event, EventHold hold, long sizeBytes, long nowMicros) {
+  /** {@code nowMicros} is {@link Long#MAX_VALUE} at the exit, after which no response follows. */
+  Action chooseAction(Event event, EventHold hold, long sizeBytes, long nowMicros) {
     boolean extended = needsExtension(event, hold);
-    if (!extended && !codes.containsCandidate(event)) {
-      return false;
+    boolean hasCode = codes.containsCandidate(event, hold);
+    if (!extended && !hasCode && !values.containsCandidate(event, hold)) {
+      return Action.SEND;
     }
     long ownDeadlineMicros = event.position().endMicros() + EventHold.EXTENDED_TIMEOUT_MICROS;
     if (extended) {
       deadlinesMicros.putIfAbsent(hold, ownDeadlineMicros);
     }
-    long deadlineMicros =
-        Math.min(ownDeadlineMicros, deadlinesMicros.getOrDefault(hold, Long.MAX_VALUE));
-    if (nowMicros >= deadlineMicros) {
-      return false;
+    long sharedDeadlineMicros = deadlinesMicros.getOrDefault(hold, Long.MAX_VALUE);
+    boolean expired = nowMicros >= Math.min(ownDeadlineMicros, sharedDeadlineMicros);
+    if (expired && hold.requiresRelease()) {
+      return Action.DROP;
+    } else if (sharedDeadlineMicros == EVICTED || nowMicros == Long.MAX_VALUE) {
+      return Action.SEND;
     }
     boolean issuesToken = extended && tokens.mayContainIssuedToken(event, hold);
+    if (issuesToken && event.kind() == EventKind.COMMAND) {
+      if (nowMicros >= ownDeadlineMicros) {
+        return Action.DROP;
+      }
+    } else if (expired) {
+      return Action.SEND;
+    }
     boolean issuesCode = codes.mayContainIssuedToken(event, hold);
+    boolean issuesValue = values.mayContainIssuedToken(event, hold);
     boolean withinTimeout =
         event.accesses().isEmpty()
             || nowMicros - event.position().endMicros() < STORED_WORD_TIMEOUT_MICROS;
     long weight = sizeBytes + ACCESS_WEIGHT * event.accesses().size();
     if (hold.requiresRelease() || issuesToken || (extended && withinTimeout)) {
       weights.merge(hold, weight, Long::sum);
-    } else if ((issuesCode || withinTimeout) && codeWeight + weight <= MAX_CODE_WEIGHT) {
+    } else if (hasCode && (issuesCode || withinTimeout) && codeWeight + weight <= MAX_CODE_WEIGHT) {
       codeWeight += weight;
+    } else if ((issuesValue || withinTimeout) && valueWeight + weight <= MAX_VALUE_WEIGHT) {
+      valueWeight += weight;
     } else {
-      return false;
+      return Action.SEND;
     }
-    return true;
+    return Action.KEEP;
   }
 
   /** Makes the largest holds time out at the next drain, until the others fit. */
@@ -80,9 +106,10 @@ final class HoldExtensions {
           Collections.max(weights.entrySet(), Map.Entry.comparingByValue()).getKey();
       totalWeight -= weights.getOrDefault(largest, 0L);
       weights.remove(largest);
-      deadlinesMicros.put(largest, Long.MIN_VALUE);
+      deadlinesMicros.put(largest, EVICTED);
     }
     weights.clear();
     codeWeight = 0;
+    valueWeight = 0;
   }
 }

@@ -1,6 +1,7 @@
 package io.raceproof.emitter;
 
 import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Protocol;
@@ -39,21 +40,29 @@ final class TokenCandidates {
      * A short word to type: digits, or digits and letters of one case. Most are ids, so one counts
      * as issued only once it is written.
      */
-    CODE
+    CODE,
+    /**
+     * A whole value of {@link EventHold#listSentValues} with any characters. It counts as issued
+     * only once it is written.
+     */
+    VALUE
   }
 
   TokenCandidates(Shape shape) {
     this.shape = shape;
   }
 
-  boolean containsCandidate(Event event) {
-    return !listHashes(event).isEmpty();
+  boolean containsCandidate(Event event, EventHold hold) {
+    return !listHashes(event, hold).isEmpty();
   }
 
-  private List<Long> listHashes(Event event) {
+  private List<Long> listHashes(Event event, EventHold hold) {
+    List<Bytes> contents =
+        shape == Shape.VALUE
+            ? hold.listSentValues(event)
+            : List.of(event.operation().request(), event.operation().response());
     List<Long> hashes = new ArrayList<>();
-    addHashes(event.operation().request(), hashes);
-    addHashes(event.operation().response(), hashes);
+    contents.forEach(content -> addHashes(content, hashes));
     return hashes;
   }
 
@@ -68,7 +77,7 @@ final class TokenCandidates {
         shape == Shape.TOKEN
             || event.accesses().stream().anyMatch(access -> access.type() != AccessType.READ);
     boolean issued = false;
-    for (long hash : listHashes(event)) {
+    for (long hash : listHashes(event, hold)) {
       long wordKey = hash * HASH_MULTIPLIER + System.identityHashCode(hold);
       boolean found = stored && !unmatchedHashes.contains(hash);
       if (found || mayIssue) {
@@ -97,7 +106,14 @@ final class TokenCandidates {
   }
 
   private void addHashes(Bytes content, Collection<Long> hashes) {
-    byte[] bytes = content.unwrap();
+    if (shape != Shape.VALUE) {
+      addWordHashes(content.unwrap(), hashes);
+    } else if (content.length() >= MIN_CODE_LENGTH) {
+      hashes.add(Hashing.hashBytes(content.unwrap()));
+    }
+  }
+
+  private void addWordHashes(byte[] bytes, Collection<Long> hashes) {
     for (int start = 0, end = 0; start < bytes.length; start = ++end) {
       long hash = 0;
       boolean hasDigit = false;
@@ -123,17 +139,13 @@ final class TokenCandidates {
           hasDigit && hasUpperCase && hasLowerCase ? MIN_PASSWORD_LENGTH : MIN_TOKEN_LENGTH;
       int length = end - start;
       boolean matches =
-          switch (shape) {
-            case TOKEN ->
-                length >= minLength
-                    && (hasDigit || !hasSeparator || (hasUpperCase && hasLowerCase));
-            case CODE ->
-                length >= MIN_CODE_LENGTH
-                    && hasDigit
-                    && ((hasUpperCase || hasLowerCase)
-                        ? hasUpperCase != hasLowerCase && !hasSeparator
-                        : length <= MAX_CODE_DIGIT_COUNT);
-          };
+          shape == Shape.TOKEN
+              ? length >= minLength && (hasDigit || !hasSeparator || (hasUpperCase && hasLowerCase))
+              : length >= MIN_CODE_LENGTH
+                  && hasDigit
+                  && ((hasUpperCase || hasLowerCase)
+                      ? hasUpperCase != hasLowerCase && !hasSeparator
+                      : length <= MAX_CODE_DIGIT_COUNT);
       if (matches) {
         hashes.add(hash);
       }

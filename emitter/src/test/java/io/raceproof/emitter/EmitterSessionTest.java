@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -267,6 +268,81 @@ class EmitterSessionTest {
     advanceMillis(12_000);
 
     assertThat(session.getLedger().acknowledged()).isZero();
+  }
+
+  @Test
+  void writtenValueWithoutAShapeStaysHeldWithItsUniquenessCheck() {
+    EventHold hold = createHoldWithArguments();
+    emitRead("GET grant:xkqzmwpt", hold, ValueSummary.ABSENT);
+    emitRead("GET account:7", hold);
+    advanceMillis(1000);
+    emitCommand("SET grant:xkqzmwpt 7", hold);
+    emitCommand("SET account:7 red-fox", hold);
+    emitCommand("INCRBY account:7 530", hold);
+    advanceMillis(50_000);
+
+    assertThat(listStoredRequests()).containsExactly("GET account:7", "INCRBY account:7 530");
+  }
+
+  @Test
+  void manyValuesDoNotEndTheHoldOfACode() {
+    session = createSession(32 << 20);
+    EventHold hold = createHoldWithArguments();
+    for (int index = 0; index < 2000; index++) {
+      emitCommand("SET item:" + index + " pending", hold);
+    }
+    emitCommand("SET grant:7 839205", hold);
+    advanceMillis(12_000);
+
+    assertThat(listStoredRequests()).hasSizeGreaterThan(1000).doesNotContain("SET grant:7 839205");
+  }
+
+  @Test
+  void issuedTokenLeavesAGapAtTheExtendedTimeout() {
+    emitCommand("SET grant:7 k3Jq8ZpX0vLm4TnB", () -> false);
+    advanceMillis(EventHold.EXTENDED_TIMEOUT_MICROS / 1000 + 1000);
+
+    assertThat(listStoredRequests()).isEmpty();
+    assertThat(listGaps()).extracting(Gap::eventCount).containsExactly(1L);
+  }
+
+  @Test
+  void issuedTokenHasItsOwnExtendedTimeout() {
+    AtomicBoolean released = new AtomicBoolean();
+    EventHold hold = released::get;
+    emitRead("GET account:3f2a9c1e-7b4d-4e8a", hold);
+    advanceMillis(70_000);
+    emitCommand("SET grant:7 k3Jq8ZpX0vLm4TnB", hold);
+    advanceMillis(30_000);
+    assertThat(listStoredRequests()).hasSize(1);
+
+    released.set(true);
+    advanceMillis(500);
+    assertThat(listStoredRequests()).hasSize(2);
+  }
+
+  private static EventHold createHoldWithArguments() {
+    return new EventHold() {
+      @Override
+      public boolean isReleased() {
+        return false;
+      }
+
+      @Override
+      public List<Bytes> listSentValues(Event event) {
+        return Stream.of(event.operation().request().toString().split(" ", -1))
+            .skip(1)
+            .map(Bytes::ofUtf8)
+            .toList();
+      }
+    };
+  }
+
+  private List<String> listStoredRequests() {
+    return storedBatches.stream()
+        .flatMap(batch -> batch.decodeEvents().stream())
+        .map(event -> event.operation().request().toString())
+        .toList();
   }
 
   private void emitRead(String request, EventHold hold) {

@@ -116,6 +116,11 @@ final class EntryScope implements EventHold {
   }
 
   @Override
+  public List<Bytes> listSentValues(Event event) {
+    return SentValues.listValues(event.operation());
+  }
+
+  @Override
   public Event reviseEvent(Event event) {
     EntryCredentials credentials = getRedactor().getCredentials();
     if (!credentials.hasLateCredentials()) {
