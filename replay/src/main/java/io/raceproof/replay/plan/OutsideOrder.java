@@ -300,16 +300,28 @@ public final class OutsideOrder {
    * output}.
    */
   private boolean isDisproved(Event output, List<Event> sent, Event input, List<Event> received) {
+    List<Event> reads = received.stream().filter(read -> precedes(input, read)).toList();
     return sent.stream()
         .filter(write -> precedesOutput(write, output))
         .anyMatch(
             write ->
-                streamReplacedValues(write, sent)
-                    .anyMatch(
-                        seen ->
-                            received.stream()
-                                .filter(read -> precedes(input, read) && hasSeen(read, seen))
-                                .anyMatch(read -> !mayFollowRestoration(read, write, seen))));
+                isOvertaken(write, reads)
+                    || streamReplacedValues(write, sent)
+                        .anyMatch(
+                            seen ->
+                                reads.stream()
+                                    .filter(read -> hasSeen(read, seen))
+                                    .anyMatch(read -> !mayFollowRestoration(read, write, seen))));
+  }
+
+  /** Whether one of {@code reads} ran before {@code write}, whose replaced value may be unknown. */
+  private boolean isOvertaken(Event write, List<Event> reads) {
+    return Events.isWrite(write)
+        && reads.stream()
+            .flatMap(read -> OvertakenWrite.streamPairs(plan, write, read))
+            .anyMatch(
+                pair ->
+                    pair.isCertain(plan.recording()) || (!keepsUnlikelyEdges && pair.isLikely()));
   }
 
   /**

@@ -7,6 +7,7 @@ import io.raceproof.protocol.config.Dependency;
 import io.raceproof.protocol.config.Glob;
 import io.raceproof.protocol.event.AccessType;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class OutsideOrderTest {
@@ -130,6 +131,42 @@ class OutsideOrderTest {
                 TraceBuilder.planPair(
                     createUpdate(1, 100, 9), createUpdate(2, 145, 9), Declarations.NONE)))
         .isEmpty();
+  }
+
+  @Test
+  void dropsOrderAfterBlindWriteThatAnOverlappingReadFoundAbsent() {
+    ReplayPlan plan = planBlindWrite(createCaller().addAbsentRead(201, "order"));
+
+    assertThat(new OutsideOrder(plan).isEmpty()).isTrue();
+  }
+
+  @Test
+  void keepsOrderAfterBlindWriteWhoseKeyIsAbsentCertainlyLater() {
+    ReplayPlan plan = planBlindWrite(createCaller().addAbsentRead(300, "order"));
+
+    assertThat(OutsideOrder.ofLikelyEdges(plan).isEmpty()).isFalse();
+  }
+
+  @Test
+  void orderAfterBlindWriteIsOnlyUnlikelyIfAThirdRequestMayHaveDeletedTheKey() {
+    ReplayPlan plan =
+        planBlindWrite(
+            createCaller().addAbsentRead(201, "order"),
+            new TraceBuilder(3, 90, 900).addAccess(198, AccessType.DELETE, "order", 0));
+
+    assertThat(new OutsideOrder(plan).isEmpty()).isFalse();
+    assertThat(OutsideOrder.ofLikelyEdges(plan).isEmpty()).isTrue();
+  }
+
+  @Test
+  void orderAfterBlindWriteIsUnlikelyIfAnOverlappingReadSawAnotherValue() {
+    for (long value : List.of(6L, 7L)) {
+      ReplayPlan plan =
+          planBlindWrite(createCaller().addAccess(201, AccessType.READ, "order", value));
+
+      assertThat(new OutsideOrder(plan).isEmpty()).isFalse();
+      assertThat(OutsideOrder.ofLikelyEdges(plan).isEmpty()).isEqualTo(value == 6);
+    }
   }
 
   @Test
@@ -279,6 +316,25 @@ class OutsideOrderTest {
       assertThat(listStartEdges(planHandlers(poll, "low", 300)).isEmpty())
           .isEqualTo(poll.startsWith("BLPOP low"));
     }
+  }
+
+  /** Returns a request whose call is answered while the blind write is in flight. */
+  private static TraceBuilder createCaller() {
+    return new TraceBuilder(2, 101, 900).addCall(150, 200, "/review", "ok");
+  }
+
+  /** Plans {@code reader} with a request that sets {@code order} to 7 without reading it. */
+  private static ReplayPlan planBlindWrite(TraceBuilder reader, TraceBuilder... related) {
+    TraceBuilder writer =
+        new TraceBuilder(1, 100, 900).addAccess(200, AccessType.WRITE, "order", 7);
+    return new Planner(
+            TraceBuilder.createCandidate(
+                Stream.concat(Stream.of(writer, reader), Stream.of(related))
+                    .toArray(TraceBuilder[]::new)),
+            Declarations.NONE,
+            service -> true)
+        .planPair()
+        .orElseThrow();
   }
 
   private static boolean ordersHandlers(String secondQueue, long secondMicros) {

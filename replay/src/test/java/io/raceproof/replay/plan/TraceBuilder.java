@@ -123,6 +123,11 @@ public final class TraceBuilder {
     return addCommand(clock.nextLabel(), micros, type, key, ValueSummary.ofNumber(value));
   }
 
+  /** Adds a read that lasts one microsecond and finds {@code key} absent. */
+  TraceBuilder addAbsentRead(long micros, String key) {
+    return addCommand(clock.nextLabel(), micros, AccessType.READ, key, ValueSummary.ABSENT);
+  }
+
   /** Forks a task that is never joined, with one command on {@code key}. */
   TraceBuilder addForkedAccess(long micros, AccessType type, String key, ValueSummary summary) {
     return addCommand(
