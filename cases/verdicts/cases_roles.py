@@ -8,6 +8,10 @@ from model import Case
 
 OPEN = 'setValue("balance:" + id, 100); '
 CREDIT = 'int balance = getInt("balance:" + id); sleepMillis(60); setValue("balance:" + id, balance + amount); '
+STORED_CODE = {
+    "roleroutine": ["@handovers (team text); create or replace procedure @toggle(name text) language sql as 'update @members set active = not active where team = name'"],
+    "roletrigger": ["@handovers (team text); create or replace function @toggle() returns trigger language plpgsql as 'begin update @members set active = not active where team = new.team; return new; end'; "
+                    "create or replace trigger toggle after insert on @handovers for each row execute function @toggle()"]}
 
 
 class RoleCase(Case):
@@ -27,8 +31,10 @@ for name, statement in (
         ("roletoggle", '"update @members set active = not active where team = ?", id'),
         ("rolesubquery", '"update @members set active = not active where id in (select id from @members where team = ?)", id'),
         ("rolecte", '"with released as (update @members set active = false where team = ? and active returning team) update @members set active = true where id = ? and team in (select team from released)", id, user'),
+        ("roleroutine", '"call @toggle(?)", id'),
+        ("roletrigger", '"insert into @handovers (team) values (?)", id'),
         ("rolelike", '"update @members set active = not active where id like ?", id + "-%"')):
-    RoleCase(name, schema=["@members (id text primary key, team text not null, active boolean not null)"], show='return Doc.of("balance", getInt("balance:" + id));',
+    RoleCase(name, schema=["@members (id text primary key, team text not null, active boolean not null)", *STORED_CODE.get(name, [])], show='return Doc.of("balance", getInt("balance:" + id));',
              create=OPEN + 'update("insert into @members (id, team, active) values (?, ?, true), (?, ?, false)", id + "-a", id, id + "-b", id); $OK;',
              first='if (amount == 80) sleepMillis(600); return tx.execute(t -> { if (!queryRow("select * from @members where id = ? for update", user).is("active")) $REFUSE; ' + CREDIT + '$OK; });',
              second='if (CONTROL) { update("update @members set active = false where id = ?", id + "-a"); update("update @members set active = true where id = ?", user); } else update(' + statement + '); $OK;')

@@ -24,6 +24,9 @@ public record Operation(
   /** The hints of a failed call to an address at which only uninstrumented servers have replied. */
   public static final Bytes THIRD_PARTY_HINT = Bytes.wrap(new byte[] {2});
 
+  /** Occurs in the hints of a command that may write keys which its accesses omit. */
+  public static final String UNMODELED_WRITES_HINT = "<unmodeled writes>";
+
   public Operation(
       Protocol protocol, String target, Bytes request, Bytes response, Completion completion) {
     this(protocol, target, request, response, completion, Bytes.EMPTY);

@@ -1,5 +1,6 @@
 package io.raceproof.protocol.witness;
 
+import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Completion;
@@ -27,6 +28,9 @@ public record OperationQuery(long emitterId, long targetHash, @Nullable Operatio
   /** As {@link #ALL_WRITERS}. The halves of the target hash name a table and a column. */
   private static final long TABLE_WRITERS = 2;
 
+  /** As {@link #ALL_WRITERS}. The target hash names a store. */
+  private static final long UNMODELED_WRITERS = 3;
+
   public OperationQuery(long emitterId, long targetHash) {
     this(emitterId, targetHash, null);
   }
@@ -47,6 +51,11 @@ public record OperationQuery(long emitterId, long targetHash, @Nullable Operatio
    */
   public static OperationQuery ofTableWrites(Resource row) {
     return new OperationQuery(TABLE_WRITERS, hashTableAndColumn(row));
+  }
+
+  /** Selects the commands by any process that may write {@code resource} without an access to it. */
+  public static OperationQuery ofUnmodeledWrites(Resource resource) {
+    return new OperationQuery(UNMODELED_WRITERS, Hashing.hashText(resource.store()));
   }
 
   private static long hashTableAndColumn(Resource row) {
@@ -70,12 +79,18 @@ public record OperationQuery(long emitterId, long targetHash, @Nullable Operatio
   }
 
   public boolean coversAllEmitters() {
-    return emitterId == ALL_EMITTERS || emitterId == ALL_WRITERS || emitterId == TABLE_WRITERS;
+    return emitterId == ALL_EMITTERS || emitterId == ALL_WRITERS || emitterId == TABLE_WRITERS || emitterId == UNMODELED_WRITERS;
   }
 
   public boolean matches(Event event) {
     if (event.operation().completion() != Completion.REPLIED) {
       return false;
+    }
+    if (emitterId == UNMODELED_WRITERS) {
+      Operation operation = event.operation();
+      return operation.protocol() == Protocol.SQL
+          && Hashing.hashText(operation.target()) == targetHash
+          && operation.seedHints().toUtf8().contains(Operation.UNMODELED_WRITES_HINT);
     }
     if (emitterId == TABLE_WRITERS) {
       return event.operation().protocol() == Protocol.SQL

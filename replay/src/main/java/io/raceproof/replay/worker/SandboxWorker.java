@@ -237,11 +237,12 @@ public final class SandboxWorker implements AutoCloseable {
                   ? CandidateProver.listPredictedActors(verdict, candidate)
                   : List.of());
       Duration delay = changes.computeDelay(Instant.now());
-      if (!delay.isZero()) {
+      if (!delay.isZero() || changes.hasMissingRead()) {
         waitingJobIds.add(job.jobId());
         slotReleased = true;
         releaseSlot(slot);
         Thread.sleep(delay.toMillis());
+        changes.awaitReads(Thread::sleep);
       }
       deliverVerdict(job, changes.findDoubt().orElse(verdict), inputs);
     } catch (IOException e) {

@@ -1,5 +1,7 @@
 package io.raceproof.replay.worker;
 
+import io.raceproof.replay.plan.Events;
+import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.cluster.OperationSource;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
@@ -35,6 +37,12 @@ record SchemaChanges(OperationSource operations, List<Trace> actors) {
   /** Far more than the agent's refresh interval, and far less than a query quota's period. */
   private static final Duration MAX_READ_INTERVAL = Duration.ofMinutes(10);
 
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(5);
+
+  interface Sleeper {
+    void sleep(long millis) throws InterruptedException;
+  }
+
   private record PendingRead(Event write, SchemaRead read) {
     boolean exceedsQuota() {
       return read.dueAt()
@@ -54,7 +62,43 @@ record SchemaChanges(OperationSource operations, List<Trace> actors) {
         .orElse(Duration.ZERO);
   }
 
+  /**
+   * Polls until every pending read has completed, for at most one refresh interval. A read may be
+   * late, and the logs may hold none by the time of a replay.
+   */
+  void awaitReads(Sleeper sleeper) throws IOException, InterruptedException {
+    for (long pollCount = MAX_DELAY.dividedBy(POLL_INTERVAL); pollCount > 0 && hasMissingRead(); pollCount--) {
+      sleeper.sleep(POLL_INTERVAL.toMillis());
+    }
+  }
+
+  /** Whether the collectors show no read of some write's schema that began after that write. */
+  boolean hasMissingRead() throws IOException {
+    Set<OperationQuery> queries = new HashSet<>();
+    List<PendingRead> latestFirst =
+        listPendingReads().stream().filter(pending -> !pending.exceedsQuota())
+            .sorted(Comparator.comparing(PendingRead::write, Events.BY_START.reversed())).toList();
+    for (PendingRead pending : latestFirst) {
+      Resource key = pending.read.completionKey();
+      if (key != null
+          && queries.add(OperationQuery.ofRead(pending.write.origin(), key))
+          && !isAnnouncedAfterWrite(pending, key)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isAnnouncedAfterWrite(PendingRead pending, Resource key) throws IOException {
+    return operations
+        .findOperations(OperationQuery.ofRead(pending.write.origin(), key), pending.read.dueAt().toEpochMilli() * 1000)
+        .stream()
+        .anyMatch(event -> getChangeMicros(event) > pending.write.position().startMicros());
+  }
+
   Optional<Verdict> findDoubt() throws IOException {
+    // An agent emits a read's changes before its completion, so the lookups take the reverse order.
+    boolean readMissing = hasMissingRead();
     Set<OperationQuery> queries = new HashSet<>();
     for (PendingRead pending : listPendingReads()) {
       if (pending.exceedsQuota()) {
@@ -66,10 +110,7 @@ record SchemaChanges(OperationSource operations, List<Trace> actors) {
       }
       OperationQuery query =
           OperationQuery.ofRead(pending.write.origin(), pending.read.changeKey());
-      if (queries.add(query)
-          && operations.findOperations(query, pending.read.dueAt().toEpochMilli() * 1000).stream()
-              .anyMatch(
-                  change -> getChangeMicros(change) > pending.write.position().startMicros())) {
+      if (queries.add(query) && isAnnouncedAfterWrite(pending, pending.read.changeKey())) {
         return Optional.of(
             new Verdict.Inconclusive(
                 "A replay reproduced a harm, but the constraints of table "
@@ -80,7 +121,12 @@ record SchemaChanges(OperationSource operations, List<Trace> actors) {
                     + ".databases`, and wait for a later occurrence"));
       }
     }
-    return Optional.empty();
+    return readMissing
+        ? Optional.of(
+            new Verdict.Inconclusive(
+                "A replay reproduced a harm that production has not shown, but the writing process did not report whether its tables had gained a constraint; it may have exited",
+                "wait for a later occurrence"))
+        : Optional.empty();
   }
 
   private static long getChangeMicros(Event announcement) {

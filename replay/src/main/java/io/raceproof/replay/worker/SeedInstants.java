@@ -188,11 +188,19 @@ final class SeedInstants {
   }
 
   private TableWrites fetchTableWrites(Read target, Read earlier, Read later) throws IOException {
+    TableWrites modeled = fetchPages(OperationQuery.ofTableWrites(target.resource), target, earlier, later);
+    TableWrites unmodeled = fetchPages(OperationQuery.ofUnmodeledWrites(target.resource), target, earlier, later);
+    return new TableWrites(
+        Stream.concat(modeled.events.stream(), unmodeled.events.stream()).toList(),
+        modeled.truncated || unmodeled.truncated);
+  }
+
+  private TableWrites fetchPages(OperationQuery query, Read target, Read earlier, Read later) throws IOException {
     List<Event> writes = new ArrayList<>();
     boolean truncated = target.event.operation().protocol() == Protocol.SQL;
     long nearMicros = later.event.position().endMicros();
     for (int pageCount = 0; truncated && pageCount < MAX_PAGE_COUNT; pageCount++) {
-      List<Event> page = fetchEvents(OperationQuery.ofTableWrites(target.resource), nearMicros);
+      List<Event> page = fetchEvents(query, nearMicros);
       writes.addAll(page);
       nearMicros =
           page.stream()

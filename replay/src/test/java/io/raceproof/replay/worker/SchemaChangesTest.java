@@ -2,6 +2,7 @@ package io.raceproof.replay.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.atomic.AtomicLong;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Completion;
@@ -13,7 +14,6 @@ import io.raceproof.protocol.witness.OperationQuery;
 import io.raceproof.replay.plan.TraceBuilder;
 import io.raceproof.stores.sql.model.SchemaConstraints;
 import io.raceproof.stores.sql.model.SqlSession;
-import io.raceproof.testsupport.KnownBug;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -25,6 +25,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** The write starts at 1 s, and a busy writer's next read is due at 40 s. */
 class SchemaChangesTest {
+  private static final String SCHEMA_ID = "1f";
+  private static final OperationQuery COMPLETION_QUERY =
+      OperationQuery.ofRead(createWrite(true).origin(), SchemaConstraints.getCompletionKey(SCHEMA_ID));
+
   @ParameterizedTest
   @CsvSource({"true, 10, 35", "true, 100, 0", "true, -3600, 65", "false, 10, 0"})
   void waitsForTheNextReadOfABusyWriter(boolean busy, long nowSeconds, long expectedSeconds) {
@@ -46,7 +50,7 @@ class SchemaChangesTest {
     SchemaChanges changes =
         new SchemaChanges(
             (query, nearMicros) ->
-                query.equals(changed) ? List.of(createCommand(changeMicros)) : List.of(),
+                query.equals(changed) ? List.of(createCommand(changeMicros)) : query.equals(COMPLETION_QUERY) ? List.of(createCommand(40_000_000)) : List.of(),
             List.of(new Trace(1, List.of(write))));
 
     assertThat(changes.findDoubt().isPresent()).isEqualTo(doubted);
@@ -77,7 +81,7 @@ class SchemaChangesTest {
                     Completion.REPLIED));
     SchemaChanges changes =
         new SchemaChanges(
-            (query, nearMicros) -> List.of(announcement),
+            (query, nearMicros) -> List.of(query.equals(COMPLETION_QUERY) ? createCommand(400_000_000) : announcement),
             List.of(new Trace(1, List.of(createWrite(true)))));
 
     assertThat(changes.findDoubt().isPresent()).isEqualTo(doubted);
@@ -85,13 +89,27 @@ class SchemaChangesTest {
 
   /** A writer that exits or is cut off before its next read announces no change. */
   @Test
-  @KnownBug("unseen-constraint")
   void doubtsAWriteWhoseNextReadLeftNoEvent() throws IOException {
     SchemaChanges changes =
         new SchemaChanges(
             (query, nearMicros) -> List.of(), List.of(new Trace(1, List.of(createWrite(true)))));
 
     assertThat(changes.findDoubt()).isPresent();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"40000000, 0, 0, false", "40000000, 12000, 15000, false", "40000000, 70000, 65000, true", "500000, 0, 65000, true"})
+  void pollsForAReadThatBeganAfterTheWrite(long readMicros, long arrivalMillis, long expectedMillis, boolean doubted) throws Exception {
+    AtomicLong elapsedMillis = new AtomicLong();
+    SchemaChanges changes =
+        new SchemaChanges(
+            (query, nearMicros) -> query.equals(COMPLETION_QUERY) && elapsedMillis.get() >= arrivalMillis ? List.of(createCommand(readMicros)) : List.of(),
+            List.of(new Trace(1, List.of(createWrite(true)))));
+
+    changes.awaitReads(elapsedMillis::addAndGet);
+
+    assertThat(elapsedMillis).hasValue(expectedMillis);
+    assertThat(changes.findDoubt().isPresent()).isEqualTo(doubted);
   }
 
   private static Event createWrite(boolean busy) {
@@ -105,7 +123,7 @@ class SchemaChangesTest {
             new SqlSession.Server("", "", "", List.of(), 0),
             0,
             false,
-            busy ? constraints.withNextRead(Instant.ofEpochSecond(nextReadSeconds)) : constraints);
+            busy ? constraints.withNextRead(Instant.ofEpochSecond(nextReadSeconds), SCHEMA_ID) : constraints);
     return createCommand(1_000_000)
         .withOperation(
             new Operation(

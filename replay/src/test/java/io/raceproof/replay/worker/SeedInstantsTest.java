@@ -2,6 +2,7 @@ package io.raceproof.replay.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.raceproof.stores.sql.model.SchemaConstraints;
 import io.raceproof.protocol.cluster.OperationSource;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Completion;
@@ -107,6 +108,32 @@ class SeedInstantsTest {
     assertThat(new SeedInstants(log, actors).findDoubt().isPresent()).isEqualTo(doubted);
   }
 
+  @ParameterizedTest
+  @CsvSource(delimiter = '|', textBlock = """
+      WITH old AS (UPDATE shift SET is_open = false RETURNING id) SELECT id FROM old | ''         | 300 | true
+      UPDATE desk d JOIN shift s ON s.till = d.id SET s.is_open = NOT s.is_open      | ''         | 300 | true
+      WITH old AS (DELETE FROM shift_log RETURNING id) SELECT id FROM old            | ''         | 300 | false
+      CALL switch_shifts(7)                                                          | FOR UPDATE | 300 | true
+      INSERT INTO table_with_trigger (till) VALUES (7)                               | FOR UPDATE | 300 | true
+      CALL switch_shifts(7)                                                          | FOR UPDATE | 50  | false
+      CALL switch_shifts(7)                                                          | ''         | 300 | false
+      """)
+  void doubtsValuesThatAnUnmodeledWriteSeparated(
+      String statement, String lockClause, long writeMicros, boolean doubted) throws IOException {
+    List<Trace> actors =
+        List.of(createSqlPosting(1, 100, lockClause), createSqlPosting(2, 500, lockClause));
+    List<Event> events = new ArrayList<>(actors.get(0).events());
+    Operation operation =
+        createQuery(statement, SchemaConstraints.UNKNOWN.withUnmodeledWrites())
+            .withTarget(events.get(1).accesses().get(0).resource().store());
+    events.add(createWrite(3, writeMicros, "other:*").withOperation(operation));
+    OperationSource log = (query, nearMicros) -> events.stream()
+                .filter(event -> query.matches(event) && event.position().startMicros() < nearMicros)
+                .toList();
+
+    assertThat(new SeedInstants(log, actors).findDoubt().isPresent()).isEqualTo(doubted);
+  }
+
   private static Trace createSqlPosting(long id, long micros, String lockClause) {
     List<Event> events =
         new ArrayList<>(createPosting(id, micros, "shift:id=" + id).build().events());
@@ -116,6 +143,10 @@ class SeedInstantsTest {
   }
 
   private static Operation createQuery(String text) {
+    return createQuery(text, SchemaConstraints.UNKNOWN);
+  }
+
+  private static Operation createQuery(String text, SchemaConstraints constraints) {
     SqlTemplate template = SqlTemplate.of(text, SqlDialect.POSTGRESQL);
     return new Operation(
         Protocol.SQL,
@@ -126,7 +157,7 @@ class SeedInstantsTest {
             .toBytes(),
         SqlResult.encodeAll(List.of(SqlResult.ofUpdateCount(1))),
         Completion.REPLIED,
-        new SqlSession(new SqlSession.Server("", "", "", List.of(), 0), 1, false).toBytes());
+        new SqlSession(new SqlSession.Server("", "", "", List.of(), 0), 1, false, constraints).toBytes());
   }
 
   private static TraceBuilder createPosting(long traceId, long micros, String shift) {

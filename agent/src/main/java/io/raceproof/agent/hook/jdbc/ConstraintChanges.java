@@ -1,5 +1,7 @@
 package io.raceproof.agent.hook.jdbc;
 
+import io.raceproof.protocol.event.Resource;
+import java.util.stream.Stream;
 import io.raceproof.agent.context.Command;
 import io.raceproof.agent.context.Tracer;
 import io.raceproof.protocol.codec.Bytes;
@@ -15,8 +17,8 @@ import java.util.Map;
 import java.util.stream.Collectors;
 
 /**
- * Announces that earlier writes may have carried outdated constraints. Each read repeats the
- * announcement, because a replay may start after the collectors' retention. Not thread-safe.
+ * Announces whether earlier writes may have carried outdated constraints. Each read repeats the
+ * changes, because a replay may start after the collectors' retention. Not thread-safe.
  */
 final class ConstraintChanges {
   private static final String JOB_NAME = "raceproof-constraint-change";
@@ -26,23 +28,26 @@ final class ConstraintChanges {
   /** Notes the tables of {@code previous} which differ in {@code current}. */
   void addChanges(SchemaConstraints previous, SchemaConstraints current) {
     long nowNanos = System.nanoTime();
-    changeNanosByTable.keySet().retainAll(current.byTable().keySet());
+    changeNanosByTable.keySet().removeIf(table -> !table.equals(SchemaConstraints.ANY_TABLE) && !current.byTable().containsKey(table));
     previous.byTable().entrySet().stream()
         .filter(table -> !table.getValue().equals(current.byTable().get(table.getKey())))
-        .forEach(table -> changeNanosByTable.put(table.getKey(), nowNanos));
+        .flatMap(table -> Stream.of(table.getKey(), SchemaConstraints.ANY_TABLE))
+        .forEach(table -> changeNanosByTable.put(table, nowNanos));
   }
 
-  /** Emits an event for each change, whose request is its age in microseconds. */
-  void emitChanges() {
+  /** Emits an event for each change, and then one for the read that began at {@code startNanos}. */
+  void announceRead(String schemaId, long startNanos) {
     changeNanosByTable.keySet().stream()
-        .collect(Collectors.groupingBy(changeNanosByTable::get))
-        .forEach((nanos, tables) -> Tracer.runJob(JOB_NAME, () -> emitCommand(nanos, tables)));
+        .collect(Collectors.groupingBy(changeNanosByTable::get, Collectors.mapping(SchemaConstraints::getChangeKey, Collectors.toList())))
+        .forEach((nanos, keys) -> Tracer.runJob(JOB_NAME, () -> emitCommand(nanos, keys)));
+    Tracer.runJob(JOB_NAME, () -> emitCommand(startNanos, List.of(SchemaConstraints.getCompletionKey(schemaId))));
   }
 
-  private static void emitCommand(long changeNanos, List<String> tables) {
+  /** The command's request is the time since {@code changeNanos}, in microseconds. */
+  private static void emitCommand(long changeNanos, List<Resource> keys) {
     List<Access> accesses =
-        tables.stream()
-            .map(table -> Access.of(SchemaConstraints.getChangeKey(table), AccessType.READ))
+        keys.stream()
+            .map(key -> Access.of(key, AccessType.READ))
             .toList();
     Bytes age = Bytes.ofUtf8(Long.toString((System.nanoTime() - changeNanos) / 1000));
     Command command = Command.begin(0, accesses.get(0).resource().hashKey());

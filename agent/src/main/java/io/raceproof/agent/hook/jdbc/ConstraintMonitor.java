@@ -38,6 +38,7 @@ final class ConstraintMonitor {
   private static final Map<Schema, ConstraintMonitor> MONITORS = new ConcurrentHashMap<>();
 
   private final Schema schema;
+  private final String schemaId;
   private final AtomicBoolean refreshRequested = new AtomicBoolean();
   private final CatalogReader reader;
   private final ConstraintChanges changes = new ConstraintChanges();
@@ -58,6 +59,7 @@ final class ConstraintMonitor {
   private CompletableFuture<?> latestCheck = awaitedCheck;
 
   private volatile boolean throttled;
+  private volatile boolean announcesReads;
   private volatile boolean budgetExhausted;
   private volatile long nextRefreshMillis;
 
@@ -69,6 +71,7 @@ final class ConstraintMonitor {
 
   private ConstraintMonitor(Schema schema, CatalogReader reader) {
     this.schema = schema;
+    schemaId = Integer.toHexString(schema.hashCode());
     this.reader = reader;
   }
 
@@ -105,6 +108,10 @@ final class ConstraintMonitor {
         .findAny();
   }
 
+  String getSchemaId() {
+    return schemaId;
+  }
+
   SchemaConstraints getConstraints() {
     if (!used) {
       used = true;
@@ -131,7 +138,9 @@ final class ConstraintMonitor {
     latestCheck = read.completion();
     // The events of a busy writer must not queue behind a check.
     throttled = budgetMillis >= nowMillis;
-    if (!throttled) {
+    if (throttled) {
+      announcesReads = true;
+    } else {
       checkDeadlineMillis = read.startMillis() + CHECK_SPACING_MILLIS;
       awaitedCheck = latestCheck;
     }
@@ -219,13 +228,14 @@ final class ConstraintMonitor {
 
   void readConstraints(Connection connection) {
     try {
+      long startNanos = System.nanoTime();
       names = readNames(connection);
       links = readLinks(connection);
       constraints = ConstraintReader.readConstraints(connection, schema.identity, schema.name);
-      if (throttled) {
+      if (announcesReads) {
         changes.addChanges(lastRead, constraints);
+        changes.announceRead(schemaId, startNanos);
       }
-      changes.emitChanges();
       lastRead = constraints;
       budgetExhausted = false;
     } catch (Exception | Error failure) {

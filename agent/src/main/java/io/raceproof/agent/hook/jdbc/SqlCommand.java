@@ -74,7 +74,7 @@ final class SqlCommand {
     if (AgentRuntime.getBackend().isReplay()
         && statements.get(0).template().regionMatches(true, 0, "select", 0, 6)) {
       AgentRuntime.getBackend()
-          .prepareStore(header.createOperation(statements, Bytes.EMPTY, Completion.PENDING));
+          .prepareStore(header.createOperation(statements, Bytes.EMPTY, Completion.PENDING, null));
     }
   }
 

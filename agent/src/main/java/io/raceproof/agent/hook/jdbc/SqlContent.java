@@ -1,5 +1,6 @@
 package io.raceproof.agent.hook.jdbc;
 
+import org.jspecify.annotations.Nullable;
 import io.raceproof.agent.context.ContentSource;
 import io.raceproof.agent.context.EventContent;
 import io.raceproof.agent.redact.Redactor;
@@ -44,7 +45,8 @@ record SqlContent(
       results.add(execution.result());
     }
     Bytes response = completion == Completion.REPLIED ? SqlResult.encodeAll(results) : Bytes.EMPTY;
-    Operation operation = header.createOperation(statements, response, completion);
+    Operation operation =
+        header.createOperation(statements, response, completion, awaitConstraints());
     if (completion == Completion.REPLIED && header.kind.executesStatements()) {
       UnwatchedRows.countStatements(redacted, header.tables);
     }
@@ -57,6 +59,19 @@ record SqlContent(
         operation,
         TableAliases.resolveAccesses(accesses, redacted, header.identity, header.tables.links()),
         List.of());
+  }
+
+  private @Nullable SchemaConstraints awaitConstraints() {
+    SchemaConstraints constraints =
+        completion == Completion.PENDING ? null : header.tables.awaitConstraints();
+    if (constraints != null) {
+      for (Execution execution : executions) {
+        if (UnwatchedRows.hasUnmodeledWrites(execution, header.tables, constraints)) {
+          return constraints.withUnmodeledWrites();
+        }
+      }
+    }
+    return constraints;
   }
 
   @Override
@@ -113,7 +128,7 @@ record SqlContent(
     }
 
     Operation createOperation(
-        List<SqlStatement> statements, Bytes response, Completion completion) {
+        List<SqlStatement> statements, Bytes response, Completion completion, @Nullable SchemaConstraints constraints) {
       return new Operation(
           Protocol.SQL,
           identity.toString(),
@@ -124,7 +139,7 @@ record SqlContent(
                   session.server(),
                   session.transactionId(),
                   session.snapshotReads(),
-                  completion == Completion.PENDING ? null : tables.awaitConstraints())
+                  constraints)
               .toBytes());
     }
   }

@@ -20,11 +20,10 @@ final class UnwatchedRows {
           SqlCommand.countUnwatched("rows behind view " + scan.table());
         }
         if (scan.role() == TableScan.Role.TARGET && execution.result().hasAffectedRows()) {
-          if (execution.model().kind() == StatementModel.Kind.DELETE
-              && links.cascadingTables().contains(scan.table())) {
+          if (startsCascade(execution, links)) {
             SqlCommand.countUnwatched("rows that a cascade from " + scan.table() + " changes");
           }
-          if (constraints != null && hasTrigger(constraints.byTable(), scan.table())) {
+          if (constraints != null && constraints.hasTrigger(scan.table())) {
             SqlCommand.countUnwatched("rows that a trigger on " + scan.table() + " uses");
           }
         }
@@ -32,8 +31,22 @@ final class UnwatchedRows {
     }
   }
 
-  private static boolean hasTrigger(Map<String, List<String>> constraintsByTable, String table) {
-    return constraintsByTable.getOrDefault(table, List.of()).stream()
-        .anyMatch(constraint -> constraint.startsWith(SchemaConstraints.TRIGGER));
+  /** Whether {@code execution} may have written rows that its model does not name. */
+  static boolean hasUnmodeledWrites(
+      Execution execution, WrittenTables tables, SchemaConstraints constraints) {
+    StatementModel model = execution.model();
+    if (!model.kind().isWrite()) {
+      // The update count of an unparsed statement covers only its outermost write.
+      return model.kind() == StatementModel.Kind.UNPARSED && !execution.result().isError();
+    }
+    TableScan target = model.getTarget();
+    return execution.result().hasAffectedRows()
+        && (constraints.hasTrigger(target.table())
+            || startsCascade(execution, tables.links().apply(target.schema())));
+  }
+
+  private static boolean startsCascade(Execution write, TableLinks links) {
+    return write.model().kind() == StatementModel.Kind.DELETE
+        && links.cascadingTables().contains(write.model().getTarget().table());
   }
 }

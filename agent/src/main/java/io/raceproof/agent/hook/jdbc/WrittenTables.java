@@ -35,6 +35,7 @@ record WrittenTables(
   @Nullable SchemaConstraints awaitConstraints() {
     String digest = null;
     Instant nextRead = null;
+    String schemaId = "";
     Map<String, List<String>> byTable = new HashMap<>();
     for (Map.Entry<String, ConstraintMonitor> table : monitorsByTable.entrySet()) {
       SchemaConstraints schema = table.getValue().awaitConstraints();
@@ -42,6 +43,7 @@ record WrittenTables(
       Instant deferredRead = table.getValue().findDeferredRead();
       if (deferredRead != null && (nextRead == null || deferredRead.isAfter(nextRead))) {
         nextRead = deferredRead;
+        schemaId = table.getValue().getSchemaId();
       }
       byTable.computeIfAbsent(table.getKey(), schema.byTable()::get);
     }
@@ -49,6 +51,6 @@ record WrittenTables(
       return null;
     }
     SchemaConstraints constraints = new SchemaConstraints(digest, byTable);
-    return nextRead == null ? constraints : constraints.withNextRead(nextRead);
+    return nextRead == null ? constraints : constraints.withNextRead(nextRead, schemaId);
   }
 }

@@ -1,5 +1,6 @@
 package io.raceproof.stores.sql.model;
 
+import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Resource;
 import java.time.Instant;
 import java.util.HashMap;
@@ -37,6 +38,9 @@ public record SchemaConstraints(String digest, Map<String, List<String>> byTable
   private static final Set<String> NON_TRANSACTIONAL_ENGINES =
       Set.of("ENGINE (myisam)", "ENGINE (aria)", "ENGINE (memory)");
 
+  /** Stands for the tables of a statement that has no model. */
+  public static final String ANY_TABLE = "*";
+
   /** Names an entry of {@code byTable}, which earlier releases take for an unrelated table. */
   private static final String NEXT_READ = "<next read>";
 
@@ -45,11 +49,40 @@ public record SchemaConstraints(String digest, Map<String, List<String>> byTable
     return new Resource("constraints", table, "");
   }
 
-  /** Marks these constraints as possibly outdated, until the agent reads them at {@code dueAt}. */
-  public SchemaConstraints withNextRead(Instant dueAt) {
+  /** Returns the key that an agent's event reads after each read of the schema {@code schemaId}. */
+  public static Resource getCompletionKey(String schemaId) {
+    return new Resource("constraint-reads", schemaId, "");
+  }
+
+  /**
+   * Marks these constraints as possibly outdated, until the agent reads the schema {@code schemaId}
+   * at {@code dueAt}.
+   */
+  public SchemaConstraints withNextRead(Instant dueAt, String schemaId) {
+    return withEntry(NEXT_READ, List.of(Long.toString(dueAt.toEpochMilli()), schemaId));
+  }
+
+  /** Marks the command that carries these constraints as writing rows that its accesses omit. */
+  public SchemaConstraints withUnmodeledWrites() {
+    return withEntry(Operation.UNMODELED_WRITES_HINT, List.of());
+  }
+
+  private SchemaConstraints withEntry(String name, List<String> values) {
     Map<String, List<String>> entries = new HashMap<>(byTable);
-    entries.put(NEXT_READ, List.of(Long.toString(dueAt.toEpochMilli())));
+    entries.put(name, values);
     return new SchemaConstraints(digest, entries);
+  }
+
+  public Optional<Resource> findCompletionKey() {
+    return byTable.getOrDefault(NEXT_READ, List.of()).stream()
+        .skip(1)
+        .findFirst()
+        .map(SchemaConstraints::getCompletionKey);
+  }
+
+  public boolean hasTrigger(String table) {
+    return byTable.getOrDefault(table, List.of()).stream()
+        .anyMatch(constraint -> constraint.startsWith(TRIGGER));
   }
 
   public Optional<Instant> findNextRead() {
@@ -60,7 +93,7 @@ public record SchemaConstraints(String digest, Map<String, List<String>> byTable
   }
 
   public List<String> listTables() {
-    return byTable.keySet().stream().filter(name -> !name.equals(NEXT_READ)).toList();
+    return byTable.keySet().stream().filter(name -> !name.equals(NEXT_READ) && !name.equals(Operation.UNMODELED_WRITES_HINT)).toList();
   }
 
   public boolean hasNonTransactionalTable() {

@@ -180,6 +180,9 @@ public final class SqlDriver implements StoreDriver {
   @Override
   public boolean mayChangeResult(Event write, Event read, Resource key) {
     List<Execution> queries = BoundStatement.decodeExecutions(read.operation());
+    if (UnmodeledWrites.mayChangeTable(write.operation(), SqlKeys.getTable(key.key()), queries)) {
+      return true;
+    }
     return BoundStatement.decodeExecutions(write.operation()).stream()
         .filter(change -> change.model().kind().isWrite() && change.result().hasAffectedRows())
         .filter(change -> change.model().getTarget().table().equals(SqlKeys.getTable(key.key())))
@@ -201,14 +204,18 @@ public final class SqlDriver implements StoreDriver {
     Bytes hints = command.operation().seedHints();
     SchemaConstraints constraints =
         hints.isEmpty() ? null : SqlSession.fromBytes(hints).constraints();
-    return constraints == null
-        ? List.of()
-        : constraints.findNextRead().stream()
-            .flatMap(
-                dueAt ->
-                    constraints.listTables().stream()
-                        .map(table -> new SchemaRead(SchemaConstraints.getChangeKey(table), dueAt)))
-            .toList();
+    if (constraints == null || constraints.findNextRead().isEmpty()) {
+      return List.of();
+    }
+    List<String> tables = constraints.listTables();
+    return (tables.isEmpty() ? Stream.of(SchemaConstraints.ANY_TABLE) : tables.stream())
+        .map(
+            table ->
+                new SchemaRead(
+                    SchemaConstraints.getChangeKey(table),
+                    constraints.findCompletionKey().orElse(null),
+                    constraints.findNextRead().orElseThrow()))
+        .toList();
   }
 
   @Override
