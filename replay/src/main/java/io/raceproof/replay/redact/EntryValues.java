@@ -1,5 +1,6 @@
 package io.raceproof.replay.redact;
 
+import java.util.regex.Pattern;
 import io.raceproof.payload.HttpBodies;
 import io.raceproof.payload.format.Ascii;
 import io.raceproof.payload.format.PercentEncoding;
@@ -19,8 +20,13 @@ import java.util.Set;
 
 /** The tokens, resources and texts in the events of one entry. Not thread-safe. */
 final class EntryValues {
+  /** No longer value is a number that services format, and its pattern would be slow. */
+  private static final int MAX_FORMATTED_LENGTH = 64;
+
   private final Set<String> tokens = new LinkedHashSet<>();
+  private final Set<String> tokenSymbols = new LinkedHashSet<>();
   private final Set<String> resources = new LinkedHashSet<>();
+  private final Set<String> tokenSpellings = new LinkedHashSet<>();
   private final Set<String> texts = new LinkedHashSet<>();
 
   /** Has one token of each format. */
@@ -37,14 +43,43 @@ final class EntryValues {
       addTexts(event.operation());
     }
     texts.addAll(resources);
+    tokens.forEach(token -> tokenSymbols.add(Punctuation.removeSeparators(token)));
+    tokenSpellings.addAll(tokens);
+    tokenSpellings.addAll(tokenSymbols);
+    tokens.forEach(token -> tokenSpellings.addAll(findSpellings(token, resources)));
     // Every entry replaces a value that its shape identifies.
     Set<String> shapedTokens = new LinkedHashSet<>();
-    tokens.forEach(new SecretScanner(catalog, shapedTokens::add)::scanText);
-    tokens.removeAll(shapedTokens);
+    tokenSpellings.forEach(new SecretScanner(catalog, shapedTokens::add)::scanText);
+    tokenSpellings.removeAll(shapedTokens);
   }
 
   Set<String> getTokens() {
     return tokens;
+  }
+
+  /** Whether {@code value} is one of the tokens, whatever its separators. */
+  boolean isToken(String value) {
+    return tokenSymbols.contains(Punctuation.removeSeparators(value));
+  }
+
+  /** Returns each token as it is, without separators, and as the resources spell it. */
+  Set<String> getTokenSpellings() {
+    return tokenSpellings;
+  }
+
+  /** Returns the occurrences of {@code value} with any separators. */
+  Set<String> findSpellings(String value) {
+    return findSpellings(value, texts);
+  }
+
+  private static Set<String> findSpellings(String value, Set<String> sources) {
+    Set<String> spellings = new LinkedHashSet<>();
+    int symbolCount = Punctuation.removeSeparators(value).length();
+    if (symbolCount >= SecretIndex.MIN_LENGTH && symbolCount <= MAX_FORMATTED_LENGTH) {
+      Pattern pattern = Punctuation.compileSpellings(value);
+      sources.forEach(text -> pattern.matcher(text).results().forEach(match -> spellings.add(match.group())));
+    }
+    return spellings;
   }
 
   /** Returns the key and field of each accessed resource as one text. */

@@ -1,5 +1,9 @@
 package io.raceproof.replay.redact;
 
+import org.jspecify.annotations.Nullable;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.Map;
 import io.raceproof.payload.format.Ascii;
 import io.raceproof.payload.token.Tokenizer;
 import io.raceproof.protocol.codec.Bytes;
@@ -31,8 +35,22 @@ public record TokenAliases(Collection<ServiceEntry> catalog) {
   /** Outside a key, a shorter number is more likely an amount than a token's original. */
   private static final int MIN_UNIQUE_LENGTH = 6;
 
-  /** {@code sharesKey}: the two values are all that tells two accessed resources apart. */
-  private record Alias(String token, String original, boolean sharesKey) {}
+  /** {@code sharesKey}: these values are all that tells two accessed resources apart. */
+  private record Alias(Map<String, String> tokensByOriginal, boolean sharesKey) {
+    int getLength() {
+      return tokensByOriginal.values().stream().mapToInt(String::length).sum();
+    }
+
+    /** Returns the token for {@code occurrence}, which may be an abbreviated original. */
+    byte @Nullable [] findToken(byte[] occurrence) {
+      String text = new String(occurrence, StandardCharsets.ISO_8859_1);
+      return tokensByOriginal.entrySet().stream()
+          .filter(pair -> pair.getKey().regionMatches(true, 0, text, 0, text.length()))
+          .min(Comparator.comparingInt(pair -> pair.getKey().length()))
+          .map(pair -> copyLetterCase(pair.getValue(), occurrence))
+          .orElse(null);
+    }
+  }
 
   /**
    * Returns a doubt if the harm of {@code candidate} needs a token to differ from a clear value.
@@ -57,8 +75,8 @@ public record TokenAliases(Collection<ServiceEntry> catalog) {
     RecordRewriter rewriter =
         new RecordRewriter(
             new SecretRewriter(
-                new SecretIndex(List.of(alias.original)),
-                (secrets, occurrence) -> copyLetterCase(alias.token, occurrence)));
+                new SecretIndex(alias.tokensByOriginal.keySet()),
+                (secrets, occurrence) -> alias.findToken(occurrence)));
     List<Trace> traces =
         candidate.traces().stream()
             .map(trace -> rewriter.rewriteRecord(trace, Trace.class))
@@ -103,34 +121,76 @@ public record TokenAliases(Collection<ServiceEntry> catalog) {
         .distinct()
         .sorted(
             Comparator.comparing(Alias::sharesKey)
-                .thenComparingInt(alias -> alias.token.length())
+                .thenComparingInt(Alias::getLength)
                 .reversed())
         .toList();
   }
 
-  /** An entry replaces all copies of a value that it redacts, so it never has both spellings. */
+  /** An entry replaces all exact copies of a value that it redacts, but may keep a reformatted one. */
   private static void addAliases(EntryValues redacted, EntryValues clear, List<Alias> aliases) {
-    for (String token : redacted.getTokens()) {
-      if (token.length() < SecretIndex.MIN_LENGTH || clear.getTokens().contains(token)) {
-        continue;
-      }
+    List<String> tokens =
+        redacted.getTokenSpellings().stream()
+            .filter(token -> token.length() >= SecretIndex.MIN_LENGTH && !clear.isToken(token))
+            .toList();
+    for (String token : tokens) {
+      boolean reformatted = !redacted.getTokens().contains(token);
       Set<String> ownValues = redacted.findSimilarValues(token);
       List<String> resources =
-          redacted.getResources().stream().filter(name -> name.contains(token)).toList();
+          redacted.getResources().stream().filter(name -> reformatted || name.contains(token)).toList();
       for (String original : clear.findSimilarValues(token)) {
-        if (!original.equals(token)
-            && Tokenizer.matchesKeptDigits(token, original)
-            && !clear.getTokens().contains(original)
-            && !ownValues.contains(original)) {
+        if (mayBeOriginal(token, original, clear) && !redacted.isToken(original) && (reformatted || !ownValues.contains(original))) {
           boolean sharesKey =
               resources.stream()
-                  .anyMatch(name -> clear.getResources().contains(name.replace(token, original)));
+                  .map(name -> name.replace(token, original))
+                  .anyMatch(name -> name.contains(original) && clear.getResources().contains(name));
           if (sharesKey
               || (token.length() >= MIN_UNIQUE_LENGTH && aliases.size() < MAX_ALIAS_COUNT)) {
-            aliases.add(new Alias(token, original, sharesKey));
+            aliases.add(createAlias(Map.of(original, token), clear, sharesKey));
           }
         }
       }
     }
+    for (String name : redacted.getResources()) {
+      List<String> parts = tokens.stream().filter(name::contains).toList();
+      for (String other : parts.size() > 1 ? clear.getResources() : Set.<String>of()) {
+        findJointAlias(name, parts, other, clear).ifPresent(aliases::add);
+      }
+    }
+  }
+
+  /** Equates the resource {@code name} with {@code other}, if they differ only in {@code tokens}. */
+  private static Optional<Alias> findJointAlias(String name, List<String> tokens, String other, EntryValues clear) {
+    if (name.length() != other.length()) {
+      return Optional.empty();
+    }
+    Map<String, String> tokensByOriginal = new HashMap<>();
+    String restored = name;
+    for (String token : tokens) {
+      int start = name.indexOf(token);
+      String original = other.substring(start, start + token.length());
+      if (Tokenizer.matchesFormat(token, original, 0) && mayBeOriginal(token, original, clear)) {
+        tokensByOriginal.put(original, token);
+        restored = restored.replace(token, original);
+      }
+    }
+    return restored.equals(other) && !tokensByOriginal.isEmpty()
+        ? Optional.of(createAlias(tokensByOriginal, clear, true))
+        : Optional.empty();
+  }
+
+  private static boolean mayBeOriginal(String token, String original, EntryValues clear) {
+    return !original.equals(token) && Tokenizer.matchesKeptDigits(token, original) && !clear.isToken(original);
+  }
+
+  /** Adds the other spellings that {@code clear} has of each original. */
+  private static Alias createAlias(Map<String, String> tokensByOriginal, EntryValues clear, boolean sharesKey) {
+    Map<String, String> spellings = new HashMap<>(tokensByOriginal);
+    tokensByOriginal.forEach(
+        (original, token) -> {
+          for (String spelling : sharesKey ? clear.findSpellings(original) : Set.<String>of()) {
+            spellings.putIfAbsent(spelling, Punctuation.copyFormat(token, spelling));
+          }
+        });
+    return new Alias(spellings, sharesKey);
   }
 }
