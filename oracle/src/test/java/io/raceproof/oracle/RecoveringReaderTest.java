@@ -3,7 +3,6 @@ package io.raceproof.oracle;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.config.Declarations;
-import io.raceproof.testsupport.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -72,11 +71,17 @@ class RecoveringReaderTest {
     assertThat(reported).isEqualTo(!validates);
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, true", "5, true", "2, false"})
+  void reportsASummaryThatIsStaleInTheSeedUnlessItsReaderValidatesIt(int paymentCount, boolean validates) {
+    assertThat(isSummaryReported(paymentCount, "", client -> readTotal(client, validates, "")))
+        .isEqualTo(!validates);
+  }
+
   @Test
-  @KnownBug("validated-cache")
-  void doesNotReportAValidatedSummaryThatIsAlreadyStaleInTheSeed() {
-    assertThat(isSummaryReported(2, "", client -> readTotal(client, /* validates= */ true, "")))
-        .isFalse();
+  void reportsAStaleSummaryWhoseReaderOnlyShowsTheMismatch() {
+    assertThat(isSummaryReported(2, "", client -> client.get("payments:a7") + " " + (client.getNumber("payments:a7") == client.getNumber("summary:a7#count"))))
+        .isTrue();
   }
 
   @ParameterizedTest

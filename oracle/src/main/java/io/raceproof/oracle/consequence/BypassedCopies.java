@@ -1,5 +1,6 @@
 package io.raceproof.oracle.consequence;
 
+import java.math.BigDecimal;
 import io.raceproof.oracle.anomaly.Comparison;
 import io.raceproof.oracle.experiment.Experiment;
 import io.raceproof.oracle.outcome.Cell;
@@ -26,10 +27,41 @@ record BypassedCopies(Comparison comparison, Probes.BoundProbe probe, Observatio
     }
     Observation stale = comparison.getObserver().observeRaw(comparison.getSuspect().getSubject());
     Observation valid = comparison.getObserver().observeRaw(reference.getSubject());
-    return stale.listDifferences(valid).stream()
+    List<Cell> differences = stale.listDifferences(valid).stream()
         .filter(other -> other.element() == null && other.getKey().equals(cell.getKey()))
         .limit(MAX_EDITED_CELL_COUNT)
-        .anyMatch(other -> usesCell(valid, other, stale) && ignoresCell(stale, other, valid));
+        .toList();
+    return differences.stream().anyMatch(other -> usesCell(valid, other, stale) && ignoresCell(stale, other, valid))
+        || (differences.stream().anyMatch(count -> usesRevalidatedCopy(count, stale, valid, probed))
+            && differences.stream().allMatch(other -> ignoresCell(stale, other, valid)));
+  }
+
+  /**
+   * A copy that is stale in the seed is bypassed after both runs. Tests whether their other
+   * differences decide the answer once {@code count} equals a source that grew as much as it did.
+   */
+  private boolean usesRevalidatedCopy(Cell count, Observation stale, Observation valid, Observation probed) {
+    Optional<BigDecimal> growth = findGrowth(valid, count).filter(amount -> amount.signum() != 0);
+    return growth.isPresent() && valid.streamCells()
+        .filter(source -> !source.getKey().equals(count.getKey()) && findGrowth(valid, source).equals(growth))
+        .filter(source -> probed.streamAccesses().anyMatch(read -> comparison.haveSamePattern(read.getKey(), source.getKey())))
+        .flatMap(source -> findSize(valid, source).stream())
+        .map(BigDecimal::toPlainString)
+        .distinct()
+        .limit(MAX_EDITED_CELL_COUNT)
+        .anyMatch(size ->
+            writeCell(stale, count, size)
+                .flatMap(first -> writeCell(valid, count, size).filter(second -> haveOtherAnswers(first, second)))
+                .isPresent());
+  }
+
+  private Optional<BigDecimal> findGrowth(Observation run, Cell cell) {
+    return findSize(run, cell).flatMap(size -> findSize(comparison.getSeed(), cell).map(size::subtract));
+  }
+
+  /** Returns the number in {@code cell}, or the size of the collection whose element it is. */
+  private static Optional<BigDecimal> findSize(Observation run, Cell cell) {
+    return cell.element() == null ? run.findNumber(cell) : Optional.of(BigDecimal.valueOf(run.countElements(cell)));
   }
 
   private boolean readsSource(Observation probed, Cell copy) {
@@ -61,12 +93,20 @@ record BypassedCopies(Comparison comparison, Probes.BoundProbe probe, Observatio
 
   private static Optional<Experiment> copyCell(Observation source, Cell cell, Observation target) {
     return Optional.ofNullable(source.getValue(cell))
-        .flatMap(value -> CellEditor.writeCell(target, cell, value))
+        .flatMap(value -> writeCell(target, cell, value));
+  }
+
+  private static Optional<Experiment> writeCell(Observation target, Cell cell, String value) {
+    return CellEditor.writeCell(target, cell, value)
         .map(edit -> target.toExperiment().withFinalEdits(List.of(edit)));
   }
 
   private boolean changesAnswer(Observation run, Experiment other) {
+    return haveOtherAnswers(other, run.toExperiment());
+  }
+
+  private boolean haveOtherAnswers(Experiment first, Experiment second) {
     return new Probes(comparison)
-        .haveOtherResults(probe, other, run.toExperiment(), Probes::haveOtherAnswers);
+        .haveOtherResults(probe, first, second, Probes::haveOtherAnswers);
   }
 }

@@ -1,5 +1,6 @@
 package io.raceproof.stores.redis.server;
 
+import io.raceproof.stores.redis.model.KeyType;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.stores.redis.model.Cell;
@@ -143,6 +144,11 @@ final class KeyHistory {
     if (written == null || isForeign(observed, written)) {
       image.learnField(field, observed);
     }
+  }
+
+  void observeSizeBeforePush(long size) {
+    image.learnType(KeyType.LIST);
+    observeSize(size, MAX_INCIDENTAL_SIZE - 1);
   }
 
   private void observeSize(long size, long limit) {

@@ -1,5 +1,8 @@
 package io.raceproof.stores.redis.server;
 
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import io.raceproof.stores.api.RecordedTimes;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.stores.redis.model.Cell;
 import io.raceproof.stores.redis.model.KeyEffect;
@@ -47,6 +50,8 @@ final class SeedDerivation {
     groupByKey(observations)
         .values()
         .forEach(group -> derivation.applyLastAttempt(group.get(0), observations));
+    groupByKey(observations).values().forEach(derivation::applyOverlappingPushes);
+    groupByKey(observations).values().forEach(derivation::applyOverlappingIncrements);
     observations.forEach(derivation::applyObservation);
     long cutMicros = replayed.isEmpty() ? 0 : replayed.get(0).event().position().startMicros();
     groupByKey(
@@ -111,6 +116,34 @@ final class SeedDerivation {
             first, observations.subList(0, observations.indexOf(increments.get(index))))) {
       getHistory(first.getKey()).applyEffect(convertToRead(last, last.before()));
     }
+  }
+
+  /** Of a list's first pushes that overlap in time, the one with the smallest reply ran first. */
+  private void applyOverlappingPushes(List<Observation> observations) {
+    Observation first = observations.get(0);
+    streamOverlappingWrites(observations, write -> write.effect instanceof KeyEffect.ListPush)
+        .map(observation -> (KeyEffect.ListPush) observation.effect)
+        .flatMapToLong(push -> push.sizeAfter().stream().map(size -> size - push.elements().size()))
+        .min()
+        .ifPresent(getHistory(first.getKey())::observeSizeBeforePush);
+  }
+
+  /** As {@link #applyOverlappingPushes}, for a counter's first increments in one direction. */
+  private void applyOverlappingIncrements(List<Observation> observations) {
+    Observation first = observations.get(0);
+    int sign = Long.signum(first.computeDelta());
+    streamOverlappingWrites(observations, write -> sign != 0 && write.incrementsCellOf(first) && Long.signum(write.computeDelta()) == sign)
+        .map(observation -> (KeyEffect.CellAccess) observation.effect)
+        .min(Comparator.comparingLong(access -> sign * Long.parseLong(access.before().value().toUtf8())))
+        .ifPresent(access -> getHistory(first.getKey()).applyEffect(convertToRead(access, access.before())));
+  }
+
+  /** Streams the leading {@code selected} writes of one key that may have preceded the first. */
+  private static Stream<Observation> streamOverlappingWrites(List<Observation> observations, Predicate<Observation> selected) {
+    return observations.stream()
+        .filter(observation -> !(observation.effect instanceof KeyEffect.Publication || observation.effect instanceof KeyEffect.TtlWrite))
+        .takeWhile(selected)
+        .filter(observation -> observation.mayStartBeforeEndOf(observations.get(0)));
   }
 
   /** A replayed actor repeats its own change, so the seed must not contain it. */
@@ -205,6 +238,10 @@ final class SeedDerivation {
   private record Observation(RedisEvent command, KeyEffect effect) {
     DatabaseKey getKey() {
       return command.qualifyKey(effect.key());
+    }
+
+    boolean mayStartBeforeEndOf(Observation other) {
+      return command.event().position().startMicros() <= RecordedTimes.getLatestEndMicros(other.command.event(), command.event());
     }
 
     boolean incrementsCellOf(Observation other) {

@@ -553,6 +553,23 @@ class RedisStoreTest {
     assertThat(choices).hasSizeGreaterThan(1);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "RPUSH k a, LLEN k, true, 1", "RPUSH k a, LLEN k, false, 2", "INCR k, GET k, true, 1", "DECRBY k 5, GET k, true, -5", "HINCRBY k f 1, HGET k f, true, 1", "INCR k, GET k, false, 2"
+  })
+  void ordersOverlappingWritesByTheirReplies(String write, String read, boolean overlapping, String expected) throws IOException {
+    client.sendCommand(write);
+    client.recordCommand(write);
+    client.switchTrace(0);
+    // The second command starts 1 or 50 microseconds before the first, and each lasts 1.
+    client.advanceClock(Duration.ofNanos(overlapping ? -11_000 : -60_000));
+    client.recordCommand(write);
+
+    resetToRecording();
+
+    assertThat(client.sendCommand(read)).isEqualTo(expected);
+  }
+
   private void fillCollections(String stepKey, Event recorded) throws IOException {
     for (int index = 0; index < 20; index++) {
       client.sendCommand("SADD set m" + index);
