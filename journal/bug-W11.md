@@ -13,7 +13,6 @@
 
 - **Fix.** A busy writer's writes carry the time of its next read, and a read that finds a change emits an event. The sandbox worker holds a `predicted` proof until 5 s after that time, and looks the event up. No format changed.
 - **Cost.** Such a report comes up to 65 s later. The wait frees the sandbox slot but keeps the lease, so other witnesses of the same sites may wait too.
-- **Still open** (`unseen-constraint`). No event counts as no change, so a process that exits or is cut off before its read hides the constraint.
 - **Test.** `SchemaChangesTest`, and the cases `youngindex` and `postgres_young_index`.
 
 ## A replay after the logs' retention

@@ -7,7 +7,7 @@
   The experiment knows nothing about locks, so it applies to any guard that the value selects.
 - **Rejected.** Giving the sandbox the key, or recording a keyed digest of clear values, would decide it exactly, but lets the cluster link tokens to originals.
 - **Cost.** Up to four more replays of such a harm. A predicted race under two different locks whose names form such a pair is `inconclusive` until production shows it.
-- **Not covered.** Two such values that each guard the data alone, a value that each request spells differently, and a token from an `Any` of an unknown type. Reruns of bundles skip the experiment.
-- **Still open** (`redacted-lock`). The group `open/redacted-lock` gets a false `high` report for a lock name that joins two redacted values, and for one that drops the dashes of a redacted value.
-  The experiment equates one pair at a time, and only values of one format. No fix was tried. Dashes in the clear value, and an unknown `Any` whose caller is replayed too, are `refuted` (`secrets/redacted-lock`).
-- **Tests.** `TokenAliasesTest`, and the group `secrets/redacted-keys`.
+- **Not covered.** Two such values that each guard the data alone, a lock name that is a digest or a part of the value, and a token from an `Any` of an unknown type. Reruns of bundles skip the experiment.
+- **Second fix.** A lock name that joins two redacted values, or drops the dashes of one, still got a `high` report, because the experiment equated one pair in one format.
+  It now equates all values that tell two keys apart at once, with any separators. A token does not depend on its value's separators.
+- **Tests.** `TokenAliasesTest`, and the groups `secrets/redacted-keys` and `secrets/composite-lock`.

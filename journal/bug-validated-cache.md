@@ -5,6 +5,6 @@
 - **Cause.** `Healing` recognized a detecting reader by its commands. This one branches in memory.
 - **Fix.** `BypassedCopies` edits the copy. The race is `benign` if a differing value decides the answer after a reference but not after the suspect run, and all answers equal the reference's.
 - **Cost.** Further probes for up to four cells, for a reader that also reads the source and answers correctly.
-- **Open.** If the copy is stale in the seed, the reader bypasses it after the references too, and the report remains. `renewcache` still got it in 2 of 6 runs.
-  In the one that was inspected, the sandbox's list started with one element, although production's was empty. The probable cause is that the seed follows the later of two overlapping `RPUSH` replies. No fix was tried.
-- **Test.** `RecoveringReaderTest`, with a `@KnownBug` for the open part, and the group `open/validated-cache`, which fails only in some runs.
+- **Second cause.** `renewcache` still got the report in 2 of 6 runs. The seed followed the later of two overlapping `RPUSH` replies, so the list had a surplus element, and the reader bypassed the copy after the references too.
+- **Second fix.** Overlapping pushes and increments are ordered by their replies. A copy can also be stale in production, so `BypassedCopies` sets its count to that of the source in both runs, and tests whether the other cells then decide the answer.
+- **Test.** `RecoveringReaderTest`, `RedisStoreTest.ordersOverlappingWritesByTheirReplies`, and the group `alarms/validated-cache`.
