@@ -4,5 +4,6 @@
 - **How it showed.** A bundle passed as an `invariant_violation`, or as an `order_violation` of two awaited requests, whenever some invariant covered its key.
 - **Cause.** Only the oracle could evaluate an expression.
 - **Fix.** The evaluator is a module of its own. The checker requires that the invariant fails after the suspect run and holds after each serial order, or that a monotonic one fails against an earlier state.
-- **Still open.** Severity rests on probes, and constraints on the sandbox's schema. A certificate holds neither, so the checker cannot verify them. `rejectsLowSeverityOfADoubleCharge` is expected to fail.
+- **Second fix.** It rejects `low` for a duplicate effect or a broken invariant (`rejectsLowSeverityOfADoubleCharge`).
+- **Still open.** Any other severity rests on probes, and constraints on the sandbox's schema. A certificate holds neither, so the checker cannot verify them. `rejectsTheOtherSeverityOfALostUpdate` is expected to fail.
 - **Test.** `ProofCheckerTest.rejectsReversalThatTheInvariantPermits` and `acceptsOnlyAnInvariantThatJustTheSuspectRunBreaks`.

@@ -1,5 +1,6 @@
 package io.raceproof.checker;
 
+import io.raceproof.protocol.finding.Severity;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Resource;
@@ -21,6 +22,8 @@ import java.util.stream.Stream;
 
 /** Requires the harm's name, the named keys and each mark to be true of the suspect run's steps. */
 record ReportCheck(Production production, Certificate certificate, Proof proof) {
+  private static final List<Harm> DECLARED_HARMS = List.of(Harm.DUPLICATE_EFFECT, Harm.INVARIANT_VIOLATION);
+
   Stream<String> streamFailures() {
     Map<Integer, ScheduleStep.Mark> marks = new TreeMap<>(certificate.marks());
     if (marks.keySet().stream().anyMatch(index -> index < 0 || index >= getSteps().size())
@@ -34,6 +37,9 @@ record ReportCheck(Production production, Certificate certificate, Proof proof) 
     if (!differingKeys.isEmpty()
         && Collections.disjoint(differingKeys, proof.diagnosis().resources())) {
       return Stream.of("none of the named resources differs");
+    }
+    if (proof.diagnosis().severity() == Severity.LOW && DECLARED_HARMS.contains(proof.diagnosis().harm())) {
+      return Stream.of("the severity is low, although a declared effect or invariant goes wrong");
     }
     if (proof.evidence() == Evidence.OBSERVED && isOrderDisproved(marks)) {
       return Stream.of(

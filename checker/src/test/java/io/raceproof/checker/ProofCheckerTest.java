@@ -73,6 +73,14 @@ class ProofCheckerTest {
 
   @Test
   @KnownBug("P12")
+  void rejectsTheOtherSeverityOfALostUpdate() {
+    ObjectNode diagnosis = lostUpdate.getObject("/proof/diagnosis");
+    diagnosis.put("severity", diagnosis.get("severity").toString().contains("low") ? "high" : "low");
+
+    lostUpdate.assertRejected(REPORT, "severity");
+  }
+
+  @Test
   void rejectsLowSeverityOfADoubleCharge() {
     EditableBundle bundle = new EditableBundle("double-charge");
     bundle.getObject("/proof/diagnosis").put("severity", "low");
