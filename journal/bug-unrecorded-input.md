@@ -4,5 +4,7 @@
 - **How it shows.** In `policyfirst`, a request reads a policy on a path that production did not take, retries if it is `retry`, and returns it. In `startupmonitor`, a Redis flag that is read at start-up turns a monitor on. Both get a `predicted` lost update.
 - **Cause.** A copy of an unknown value is taken as the reason for reading it, and no sample equals `retry`. The sandbox's Redis lacks the flag, and a monitor changes no recorded command.
 - **Dropped attempt.** Doubting every unknown value that is first read after a lost claim. Two flows of that form were already `inconclusive` without it, and `policyfirst` reads before its claim.
-- **Open.** Doubting every unknown value would lose the race of `SeedVerdictIT`'s `copy`. Samples from the constants of the reading class, and a recording of start-up reads of stores, were not tried.
-- **Test.** The group `open/unrecorded-input`.
+- **Fix.** `ComparedConstants` reads the strings and enum constants that the methods on the steps' stacks compare, and the placeholder experiment gives each to the value. A constant decides if its run differs from the original, and a meaningless text of its length does not do the same.
+- **Cost.** Up to 24 trials for each path that requests an unknown value, of up to four runs each.
+- **Open.** Numbers are not tried, because nearly every amount is compared with 0. `startupmonitor` needs production's start-up reads, which are not recorded. Doubting every process that reads an absent key at start-up would lose all its predicted races, so neither was tried.
+- **Test.** `ComparedConstantsTest`, and the groups `alarms/compared-constant` and `open/unrecorded-input`.

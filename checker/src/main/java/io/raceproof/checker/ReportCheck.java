@@ -1,6 +1,5 @@
 package io.raceproof.checker;
 
-import io.raceproof.protocol.finding.Severity;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Resource;
@@ -9,6 +8,7 @@ import io.raceproof.protocol.finding.Evidence;
 import io.raceproof.protocol.finding.Harm;
 import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.ScheduleStep;
+import io.raceproof.protocol.finding.Severity;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.protocol.run.RunStep;
 import java.util.Collections;
@@ -22,7 +22,8 @@ import java.util.stream.Stream;
 
 /** Requires the harm's name, the named keys and each mark to be true of the suspect run's steps. */
 record ReportCheck(Production production, Certificate certificate, Proof proof) {
-  private static final List<Harm> DECLARED_HARMS = List.of(Harm.DUPLICATE_EFFECT, Harm.INVARIANT_VIOLATION);
+  private static final List<Harm> DECLARED_HARMS =
+      List.of(Harm.DUPLICATE_EFFECT, Harm.INVARIANT_VIOLATION);
 
   Stream<String> streamFailures() {
     Map<Integer, ScheduleStep.Mark> marks = new TreeMap<>(certificate.marks());
@@ -38,7 +39,8 @@ record ReportCheck(Production production, Certificate certificate, Proof proof) 
         && Collections.disjoint(differingKeys, proof.diagnosis().resources())) {
       return Stream.of("none of the named resources differs");
     }
-    if (proof.diagnosis().severity() == Severity.LOW && DECLARED_HARMS.contains(proof.diagnosis().harm())) {
+    if (proof.diagnosis().severity() == Severity.LOW
+        && DECLARED_HARMS.contains(proof.diagnosis().harm())) {
       return Stream.of("the severity is low, although a declared effect or invariant goes wrong");
     }
     if (proof.evidence() == Evidence.OBSERVED && isOrderDisproved(marks)) {

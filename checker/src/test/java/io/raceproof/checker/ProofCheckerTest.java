@@ -75,7 +75,8 @@ class ProofCheckerTest {
   @KnownBug("P12")
   void rejectsTheOtherSeverityOfALostUpdate() {
     ObjectNode diagnosis = lostUpdate.getObject("/proof/diagnosis");
-    diagnosis.put("severity", diagnosis.get("severity").toString().contains("low") ? "high" : "low");
+    diagnosis.put(
+        "severity", diagnosis.get("severity").toString().contains("low") ? "high" : "low");
 
     lostUpdate.assertRejected(REPORT, "severity");
   }

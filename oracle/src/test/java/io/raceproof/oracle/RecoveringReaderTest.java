@@ -73,14 +73,23 @@ class RecoveringReaderTest {
 
   @ParameterizedTest
   @CsvSource({"2, true", "5, true", "2, false"})
-  void reportsASummaryThatIsStaleInTheSeedUnlessItsReaderValidatesIt(int paymentCount, boolean validates) {
+  void reportsASummaryThatIsStaleInTheSeedUnlessItsReaderValidatesIt(
+      int paymentCount, boolean validates) {
     assertThat(isSummaryReported(paymentCount, "", client -> readTotal(client, validates, "")))
         .isEqualTo(!validates);
   }
 
   @Test
   void reportsAStaleSummaryWhoseReaderOnlyShowsTheMismatch() {
-    assertThat(isSummaryReported(2, "", client -> client.get("payments:a7") + " " + (client.getNumber("payments:a7") == client.getNumber("summary:a7#count"))))
+    assertThat(
+            isSummaryReported(
+                2,
+                "",
+                client ->
+                    client.get("payments:a7")
+                        + " "
+                        + (client.getNumber("payments:a7")
+                            == client.getNumber("summary:a7#count"))))
         .isTrue();
   }
 

@@ -1,11 +1,11 @@
 package io.raceproof.oracle.consequence;
 
-import java.math.BigDecimal;
 import io.raceproof.oracle.anomaly.Comparison;
 import io.raceproof.oracle.experiment.Experiment;
 import io.raceproof.oracle.outcome.Cell;
 import io.raceproof.oracle.outcome.CellEditor;
 import io.raceproof.oracle.outcome.Observation;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Optional;
 
@@ -27,11 +27,13 @@ record BypassedCopies(Comparison comparison, Probes.BoundProbe probe, Observatio
     }
     Observation stale = comparison.getObserver().observeRaw(comparison.getSuspect().getSubject());
     Observation valid = comparison.getObserver().observeRaw(reference.getSubject());
-    List<Cell> differences = stale.listDifferences(valid).stream()
-        .filter(other -> other.element() == null && other.getKey().equals(cell.getKey()))
-        .limit(MAX_EDITED_CELL_COUNT)
-        .toList();
-    return differences.stream().anyMatch(other -> usesCell(valid, other, stale) && ignoresCell(stale, other, valid))
+    List<Cell> differences =
+        stale.listDifferences(valid).stream()
+            .filter(other -> other.element() == null && other.getKey().equals(cell.getKey()))
+            .limit(MAX_EDITED_CELL_COUNT)
+            .toList();
+    return differences.stream()
+            .anyMatch(other -> usesCell(valid, other, stale) && ignoresCell(stale, other, valid))
         || (differences.stream().anyMatch(count -> usesRevalidatedCopy(count, stale, valid, probed))
             && differences.stream().allMatch(other -> ignoresCell(stale, other, valid)));
   }
@@ -40,28 +42,46 @@ record BypassedCopies(Comparison comparison, Probes.BoundProbe probe, Observatio
    * A copy that is stale in the seed is bypassed after both runs. Tests whether their other
    * differences decide the answer once {@code count} equals a source that grew as much as it did.
    */
-  private boolean usesRevalidatedCopy(Cell count, Observation stale, Observation valid, Observation probed) {
+  private boolean usesRevalidatedCopy(
+      Cell count, Observation stale, Observation valid, Observation probed) {
     Optional<BigDecimal> growth = findGrowth(valid, count).filter(amount -> amount.signum() != 0);
-    return growth.isPresent() && valid.streamCells()
-        .filter(source -> !source.getKey().equals(count.getKey()) && findGrowth(valid, source).equals(growth))
-        .filter(source -> probed.streamAccesses().anyMatch(read -> comparison.haveSamePattern(read.getKey(), source.getKey())))
-        .flatMap(source -> findSize(valid, source).stream())
-        .map(BigDecimal::toPlainString)
-        .distinct()
-        .limit(MAX_EDITED_CELL_COUNT)
-        .anyMatch(size ->
-            writeCell(stale, count, size)
-                .flatMap(first -> writeCell(valid, count, size).filter(second -> haveOtherAnswers(first, second)))
-                .isPresent());
+    return growth.isPresent()
+        && valid
+            .streamCells()
+            .filter(
+                source ->
+                    !source.getKey().equals(count.getKey())
+                        && findGrowth(valid, source).equals(growth))
+            .filter(
+                source ->
+                    probed
+                        .streamAccesses()
+                        .anyMatch(
+                            read -> comparison.haveSamePattern(read.getKey(), source.getKey())))
+            .flatMap(source -> findSize(valid, source).stream())
+            .map(BigDecimal::toPlainString)
+            .distinct()
+            .limit(MAX_EDITED_CELL_COUNT)
+            .anyMatch(
+                size ->
+                    writeCell(stale, count, size)
+                        .flatMap(
+                            first ->
+                                writeCell(valid, count, size)
+                                    .filter(second -> haveOtherAnswers(first, second)))
+                        .isPresent());
   }
 
   private Optional<BigDecimal> findGrowth(Observation run, Cell cell) {
-    return findSize(run, cell).flatMap(size -> findSize(comparison.getSeed(), cell).map(size::subtract));
+    return findSize(run, cell)
+        .flatMap(size -> findSize(comparison.getSeed(), cell).map(size::subtract));
   }
 
   /** Returns the number in {@code cell}, or the size of the collection whose element it is. */
   private static Optional<BigDecimal> findSize(Observation run, Cell cell) {
-    return cell.element() == null ? run.findNumber(cell) : Optional.of(BigDecimal.valueOf(run.countElements(cell)));
+    return cell.element() == null
+        ? run.findNumber(cell)
+        : Optional.of(BigDecimal.valueOf(run.countElements(cell)));
   }
 
   private boolean readsSource(Observation probed, Cell copy) {
@@ -106,7 +126,6 @@ record BypassedCopies(Comparison comparison, Probes.BoundProbe probe, Observatio
   }
 
   private boolean haveOtherAnswers(Experiment first, Experiment second) {
-    return new Probes(comparison)
-        .haveOtherResults(probe, first, second, Probes::haveOtherAnswers);
+    return new Probes(comparison).haveOtherResults(probe, first, second, Probes::haveOtherAnswers);
   }
 }

@@ -1,11 +1,11 @@
 package io.raceproof.protocol.witness;
 
-import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Resource;
@@ -53,7 +53,9 @@ public record OperationQuery(long emitterId, long targetHash, @Nullable Operatio
     return new OperationQuery(TABLE_WRITERS, hashTableAndColumn(row));
   }
 
-  /** Selects the commands by any process that may write {@code resource} without an access to it. */
+  /**
+   * Selects the commands by any process that may write {@code resource} without an access to it.
+   */
   public static OperationQuery ofUnmodeledWrites(Resource resource) {
     return new OperationQuery(UNMODELED_WRITERS, Hashing.hashText(resource.store()));
   }
@@ -79,7 +81,10 @@ public record OperationQuery(long emitterId, long targetHash, @Nullable Operatio
   }
 
   public boolean coversAllEmitters() {
-    return emitterId == ALL_EMITTERS || emitterId == ALL_WRITERS || emitterId == TABLE_WRITERS || emitterId == UNMODELED_WRITERS;
+    return emitterId == ALL_EMITTERS
+        || emitterId == ALL_WRITERS
+        || emitterId == TABLE_WRITERS
+        || emitterId == UNMODELED_WRITERS;
   }
 
   public boolean matches(Event event) {

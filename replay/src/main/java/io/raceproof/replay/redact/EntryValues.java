@@ -1,6 +1,5 @@
 package io.raceproof.replay.redact;
 
-import java.util.regex.Pattern;
 import io.raceproof.payload.HttpBodies;
 import io.raceproof.payload.format.Ascii;
 import io.raceproof.payload.format.PercentEncoding;
@@ -17,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** The tokens, resources and texts in the events of one entry. Not thread-safe. */
 final class EntryValues {
@@ -77,7 +77,8 @@ final class EntryValues {
     int symbolCount = Punctuation.removeSeparators(value).length();
     if (symbolCount >= SecretIndex.MIN_LENGTH && symbolCount <= MAX_FORMATTED_LENGTH) {
       Pattern pattern = Punctuation.compileSpellings(value);
-      sources.forEach(text -> pattern.matcher(text).results().forEach(match -> spellings.add(match.group())));
+      sources.forEach(
+          text -> pattern.matcher(text).results().forEach(match -> spellings.add(match.group())));
     }
     return spellings;
   }

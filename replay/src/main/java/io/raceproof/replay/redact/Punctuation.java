@@ -4,7 +4,9 @@ import java.util.PrimitiveIterator;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
-/** The separators that services add to a number or remove from it. A token does not depend on them. */
+/**
+ * The separators that services add to a number or remove from it. A token does not depend on them.
+ */
 final class Punctuation {
   private static final String SEPARATORS = "- ./()+";
   private static final Pattern SEPARATOR = Pattern.compile("[" + SEPARATORS + "]");
@@ -15,7 +17,9 @@ final class Punctuation {
     return SEPARATOR.matcher(value).replaceAll("");
   }
 
-  /** Returns a pattern for {@code value} as whole words, with any separators between its symbols. */
+  /**
+   * Returns a pattern for {@code value} as whole words, with any separators between its symbols.
+   */
   static Pattern compileSpellings(String value) {
     return Pattern.compile(
         removeSeparators(value)

@@ -1,9 +1,5 @@
 package io.raceproof.replay.redact;
 
-import org.jspecify.annotations.Nullable;
-import java.nio.charset.StandardCharsets;
-import java.util.HashMap;
-import java.util.Map;
 import io.raceproof.payload.format.Ascii;
 import io.raceproof.payload.token.Tokenizer;
 import io.raceproof.protocol.codec.Bytes;
@@ -13,15 +9,19 @@ import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.replay.plan.Recording;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Each entry redacts by the names that it sees, so one may record a value as a token and another in
@@ -120,13 +120,13 @@ public record TokenAliases(Collection<ServiceEntry> catalog) {
     return aliases.stream()
         .distinct()
         .sorted(
-            Comparator.comparing(Alias::sharesKey)
-                .thenComparingInt(Alias::getLength)
-                .reversed())
+            Comparator.comparing(Alias::sharesKey).thenComparingInt(Alias::getLength).reversed())
         .toList();
   }
 
-  /** An entry replaces all exact copies of a value that it redacts, but may keep a reformatted one. */
+  /**
+   * An entry replaces all exact copies of a value that it redacts, but may keep a reformatted one.
+   */
   private static void addAliases(EntryValues redacted, EntryValues clear, List<Alias> aliases) {
     List<String> tokens =
         redacted.getTokenSpellings().stream()
@@ -136,9 +136,13 @@ public record TokenAliases(Collection<ServiceEntry> catalog) {
       boolean reformatted = !redacted.getTokens().contains(token);
       Set<String> ownValues = redacted.findSimilarValues(token);
       List<String> resources =
-          redacted.getResources().stream().filter(name -> reformatted || name.contains(token)).toList();
+          redacted.getResources().stream()
+              .filter(name -> reformatted || name.contains(token))
+              .toList();
       for (String original : clear.findSimilarValues(token)) {
-        if (mayBeOriginal(token, original, clear) && !redacted.isToken(original) && (reformatted || !ownValues.contains(original))) {
+        if (mayBeOriginal(token, original, clear)
+            && !redacted.isToken(original)
+            && (reformatted || !ownValues.contains(original))) {
           boolean sharesKey =
               resources.stream()
                   .map(name -> name.replace(token, original))
@@ -158,8 +162,11 @@ public record TokenAliases(Collection<ServiceEntry> catalog) {
     }
   }
 
-  /** Equates the resource {@code name} with {@code other}, if they differ only in {@code tokens}. */
-  private static Optional<Alias> findJointAlias(String name, List<String> tokens, String other, EntryValues clear) {
+  /**
+   * Equates the resource {@code name} with {@code other}, if they differ only in {@code tokens}.
+   */
+  private static Optional<Alias> findJointAlias(
+      String name, List<String> tokens, String other, EntryValues clear) {
     if (name.length() != other.length()) {
       return Optional.empty();
     }
@@ -179,11 +186,14 @@ public record TokenAliases(Collection<ServiceEntry> catalog) {
   }
 
   private static boolean mayBeOriginal(String token, String original, EntryValues clear) {
-    return !original.equals(token) && Tokenizer.matchesKeptDigits(token, original) && !clear.isToken(original);
+    return !original.equals(token)
+        && Tokenizer.matchesKeptDigits(token, original)
+        && !clear.isToken(original);
   }
 
   /** Adds the other spellings that {@code clear} has of each original. */
-  private static Alias createAlias(Map<String, String> tokensByOriginal, EntryValues clear, boolean sharesKey) {
+  private static Alias createAlias(
+      Map<String, String> tokensByOriginal, EntryValues clear, boolean sharesKey) {
     Map<String, String> spellings = new HashMap<>(tokensByOriginal);
     tokensByOriginal.forEach(
         (original, token) -> {

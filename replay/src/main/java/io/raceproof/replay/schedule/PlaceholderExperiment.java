@@ -25,6 +25,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -36,6 +37,7 @@ import java.util.stream.Stream;
  */
 public final class PlaceholderExperiment {
   private static final int VARIANT_COUNT = 2;
+  private static final int MAX_CONSTANT_TRIAL_COUNT = 24;
   private static final Pattern TOKEN = Pattern.compile("\\p{L}+|\\d+");
 
   private final Map<List<String>, Boolean> independenceByPath = new HashMap<>();
@@ -73,8 +75,16 @@ public final class PlaceholderExperiment {
     return reads.stream().noneMatch(read -> read.placeholders().isEmpty());
   }
 
+  /**
+   * {@code constants} supplies the texts with which the code of {@code original} compares any
+   * value.
+   */
   void testPlaceholders(
-      Run original, List<Placeholder> placeholders, StoreState seed, Repetition repetition)
+      Run original,
+      List<Placeholder> placeholders,
+      StoreState seed,
+      Supplier<List<String>> constants,
+      Repetition repetition)
       throws IOException {
     List<String> path = describePath(original.steps());
     independenceByPath.put(path, false);
@@ -107,17 +117,76 @@ public final class PlaceholderExperiment {
           .flatMap(PlaceholderExperiment::splitTokens)
           .forEach(copies::add);
     }
+    independenceByPath.put(
+        path,
+        variants.stream().allMatch(variant -> hasSameOutput(original, control, variant, copies))
+            && !new ConstantTrials(original, control, seed, copies, repetition)
+                .hasDecidingConstant(placeholders, constants));
+  }
+
+  private enum Outcome {
+    EQUAL,
+    DIFFERENT,
+    FAILED
+  }
+
+  /**
+   * Gives a value that the code both requests and copies each text that it may be compared with.
+   */
+  private record ConstantTrials(
+      Run original, Run control, StoreState seed, Set<String> copies, Repetition repetition) {
+    boolean hasDecidingConstant(List<Placeholder> placeholders, Supplier<List<String>> constants)
+        throws IOException {
+      List<Placeholder> requested =
+          placeholders.stream().filter(Placeholder::copyRequired).toList();
+      if (requested.isEmpty()) {
+        return false;
+      }
+      int constantCount = Math.max(1, MAX_CONSTANT_TRIAL_COUNT / requested.size());
+      for (String constant : constants.get().stream().limit(constantCount).toList()) {
+        for (Placeholder placeholder : requested) {
+          Outcome outcome = runTrial(placeholder, constant);
+          // The store or a parser may refuse any text of that length.
+          if (outcome != Outcome.EQUAL
+              && outcome != runTrial(placeholder, "z".repeat(constant.length()))) {
+            return true;
+          }
+        }
+      }
+      return false;
+    }
+
+    private Outcome runTrial(Placeholder placeholder, String value) throws IOException {
+      Set<String> ignored = new HashSet<>(copies);
+      splitTokens(value).forEach(ignored::add);
+      try {
+        Run variant =
+            repetition
+                .executeRun(
+                    Placeholder.listReplacements(
+                        List.of(new Placeholder(placeholder.cell(), List.of(value))), seed, 0))
+                .run();
+        // A clock may have advanced since the control run.
+        return describePath(variant.steps()).equals(describePath(original.steps()))
+                && (hasSameOutput(original, control, variant, ignored)
+                    || hasSameOutput(
+                        original, repetition.executeRun(List.of()).run(), variant, ignored))
+            ? Outcome.EQUAL
+            : Outcome.DIFFERENT;
+      } catch (SandboxException | UnmeasuredCallException | IllegalArgumentException refused) {
+        // The last is for a binary cell, whose text is an encoding.
+        return Outcome.FAILED;
+      }
+    }
+  }
+
+  private static boolean hasSameOutput(Run original, Run control, Run variant, Set<String> copies) {
     List<String> expected = listTokens(original, copies);
     List<String> noise = subtractTokens(expected, listTokens(control, copies));
     List<String> stable = subtractTokens(expected, noise);
-    independenceByPath.put(
-        path,
-        variants.stream()
-            .map(variant -> listTokens(variant, copies))
-            .allMatch(
-                actual ->
-                    subtractTokens(stable, actual).isEmpty()
-                        && countNumbers(subtractTokens(actual, stable)) <= countNumbers(noise)));
+    List<String> actual = listTokens(variant, copies);
+    return subtractTokens(stable, actual).isEmpty()
+        && countNumbers(subtractTokens(actual, stable)) <= countNumbers(noise);
   }
 
   /** Whether one of {@code variants} stores, sends or returns its value of {@code placeholder}. */

@@ -55,6 +55,7 @@ public final class Scheduler {
                   result.run(),
                   untested,
                   context.stores().snapshotState(),
+                  () -> ComparedConstants.listConstants(result.run(), context.testbed()),
                   entries -> executeRun(context, schedule, false, createLog(context), entries));
         }
       } catch (UnmeasuredCallException e) {

@@ -1,14 +1,14 @@
 package io.raceproof.replay.worker;
 
-import io.raceproof.replay.plan.Events;
-import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.cluster.OperationSource;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.event.ValueSummary;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.OperationQuery;
+import io.raceproof.replay.plan.Events;
 import io.raceproof.stores.api.SchemaRead;
 import io.raceproof.stores.api.StoreDrivers;
 import java.io.IOException;
@@ -67,7 +67,9 @@ record SchemaChanges(OperationSource operations, List<Trace> actors) {
    * late, and the logs may hold none by the time of a replay.
    */
   void awaitReads(Sleeper sleeper) throws IOException, InterruptedException {
-    for (long pollCount = MAX_DELAY.dividedBy(POLL_INTERVAL); pollCount > 0 && hasMissingRead(); pollCount--) {
+    for (long pollCount = MAX_DELAY.dividedBy(POLL_INTERVAL);
+        pollCount > 0 && hasMissingRead();
+        pollCount--) {
       sleeper.sleep(POLL_INTERVAL.toMillis());
     }
   }
@@ -76,8 +78,10 @@ record SchemaChanges(OperationSource operations, List<Trace> actors) {
   boolean hasMissingRead() throws IOException {
     Set<OperationQuery> queries = new HashSet<>();
     List<PendingRead> latestFirst =
-        listPendingReads().stream().filter(pending -> !pending.exceedsQuota())
-            .sorted(Comparator.comparing(PendingRead::write, Events.BY_START.reversed())).toList();
+        listPendingReads().stream()
+            .filter(pending -> !pending.exceedsQuota())
+            .sorted(Comparator.comparing(PendingRead::write, Events.BY_START.reversed()))
+            .toList();
     for (PendingRead pending : latestFirst) {
       Resource key = pending.read.completionKey();
       if (key != null
@@ -91,7 +95,9 @@ record SchemaChanges(OperationSource operations, List<Trace> actors) {
 
   private boolean isAnnouncedAfterWrite(PendingRead pending, Resource key) throws IOException {
     return operations
-        .findOperations(OperationQuery.ofRead(pending.write.origin(), key), pending.read.dueAt().toEpochMilli() * 1000)
+        .findOperations(
+            OperationQuery.ofRead(pending.write.origin(), key),
+            pending.read.dueAt().toEpochMilli() * 1000)
         .stream()
         .anyMatch(event -> getChangeMicros(event) > pending.write.position().startMicros());
   }

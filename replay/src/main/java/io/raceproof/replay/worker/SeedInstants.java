@@ -188,14 +188,17 @@ final class SeedInstants {
   }
 
   private TableWrites fetchTableWrites(Read target, Read earlier, Read later) throws IOException {
-    TableWrites modeled = fetchPages(OperationQuery.ofTableWrites(target.resource), target, earlier, later);
-    TableWrites unmodeled = fetchPages(OperationQuery.ofUnmodeledWrites(target.resource), target, earlier, later);
+    TableWrites modeled =
+        fetchPages(OperationQuery.ofTableWrites(target.resource), target, earlier, later);
+    TableWrites unmodeled =
+        fetchPages(OperationQuery.ofUnmodeledWrites(target.resource), target, earlier, later);
     return new TableWrites(
         Stream.concat(modeled.events.stream(), unmodeled.events.stream()).toList(),
         modeled.truncated || unmodeled.truncated);
   }
 
-  private TableWrites fetchPages(OperationQuery query, Read target, Read earlier, Read later) throws IOException {
+  private TableWrites fetchPages(OperationQuery query, Read target, Read earlier, Read later)
+      throws IOException {
     List<Event> writes = new ArrayList<>();
     boolean truncated = target.event.operation().protocol() == Protocol.SQL;
     long nearMicros = later.event.position().endMicros();

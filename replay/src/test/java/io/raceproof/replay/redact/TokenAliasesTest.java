@@ -64,15 +64,32 @@ class TokenAliasesTest {
     "account_number=553-526-8553, 5588121002, account=5588121002, 5588121002, account=5535268553, 5535268553",
     "account_number=5535268553, 55-35268553, account=5588.121.002, 55-88121002, account=5535.268.553, 55-35268553"
   })
-  void equatesJoinedAndReformattedValues(String firstQuery, String firstLock, String secondQuery, String secondLock, String expectedQuery, String expectedLock) {
-    Candidate candidate = TraceBuilder.createCandidate(createRequest(1, firstQuery, firstLock), createRequest(2, secondQuery, secondLock));
+  void equatesJoinedAndReformattedValues(
+      String firstQuery,
+      String firstLock,
+      String secondQuery,
+      String secondLock,
+      String expectedQuery,
+      String expectedLock) {
+    Candidate candidate =
+        TraceBuilder.createCandidate(
+            createRequest(1, firstQuery, firstLock), createRequest(2, secondQuery, secondLock));
     List<Candidate> variants = new ArrayList<>();
 
-    var doubt = aliases.findDoubt(candidate, variant -> { variants.add(variant); return REFUTED; });
+    var doubt =
+        aliases.findDoubt(
+            candidate,
+            variant -> {
+              variants.add(variant);
+              return REFUTED;
+            });
 
     assertThat(doubt).isPresent();
-    assertThat(variants.get(0).traces()).extracting(trace -> trace.events().get(1).accesses().get(0).resource().key()).containsOnly("lock:" + expectedLock);
-    assertThat(variants.get(0).traces().get(1).events().get(0).operation().request().toUtf8()).contains(expectedQuery);
+    assertThat(variants.get(0).traces())
+        .extracting(trace -> trace.events().get(1).accesses().get(0).resource().key())
+        .containsOnly("lock:" + expectedLock);
+    assertThat(variants.get(0).traces().get(1).events().get(0).operation().request().toUtf8())
+        .contains(expectedQuery);
   }
 
   private static TraceBuilder createRequest(long traceId, String query, String lockName) {

@@ -2,7 +2,6 @@ package io.raceproof.replay.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.concurrent.atomic.AtomicLong;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Completion;
@@ -19,6 +18,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -27,7 +27,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SchemaChangesTest {
   private static final String SCHEMA_ID = "1f";
   private static final OperationQuery COMPLETION_QUERY =
-      OperationQuery.ofRead(createWrite(true).origin(), SchemaConstraints.getCompletionKey(SCHEMA_ID));
+      OperationQuery.ofRead(
+          createWrite(true).origin(), SchemaConstraints.getCompletionKey(SCHEMA_ID));
 
   @ParameterizedTest
   @CsvSource({"true, 10, 35", "true, 100, 0", "true, -3600, 65", "false, 10, 0"})
@@ -50,7 +51,11 @@ class SchemaChangesTest {
     SchemaChanges changes =
         new SchemaChanges(
             (query, nearMicros) ->
-                query.equals(changed) ? List.of(createCommand(changeMicros)) : query.equals(COMPLETION_QUERY) ? List.of(createCommand(40_000_000)) : List.of(),
+                query.equals(changed)
+                    ? List.of(createCommand(changeMicros))
+                    : query.equals(COMPLETION_QUERY)
+                        ? List.of(createCommand(40_000_000))
+                        : List.of(),
             List.of(new Trace(1, List.of(write))));
 
     assertThat(changes.findDoubt().isPresent()).isEqualTo(doubted);
@@ -81,7 +86,8 @@ class SchemaChangesTest {
                     Completion.REPLIED));
     SchemaChanges changes =
         new SchemaChanges(
-            (query, nearMicros) -> List.of(query.equals(COMPLETION_QUERY) ? createCommand(400_000_000) : announcement),
+            (query, nearMicros) ->
+                List.of(query.equals(COMPLETION_QUERY) ? createCommand(400_000_000) : announcement),
             List.of(new Trace(1, List.of(createWrite(true)))));
 
     assertThat(changes.findDoubt().isPresent()).isEqualTo(doubted);
@@ -98,12 +104,21 @@ class SchemaChangesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"40000000, 0, 0, false", "40000000, 12000, 15000, false", "40000000, 70000, 65000, true", "500000, 0, 65000, true"})
-  void pollsForAReadThatBeganAfterTheWrite(long readMicros, long arrivalMillis, long expectedMillis, boolean doubted) throws Exception {
+  @CsvSource({
+    "40000000, 0, 0, false",
+    "40000000, 12000, 15000, false",
+    "40000000, 70000, 65000, true",
+    "500000, 0, 65000, true"
+  })
+  void pollsForAReadThatBeganAfterTheWrite(
+      long readMicros, long arrivalMillis, long expectedMillis, boolean doubted) throws Exception {
     AtomicLong elapsedMillis = new AtomicLong();
     SchemaChanges changes =
         new SchemaChanges(
-            (query, nearMicros) -> query.equals(COMPLETION_QUERY) && elapsedMillis.get() >= arrivalMillis ? List.of(createCommand(readMicros)) : List.of(),
+            (query, nearMicros) ->
+                query.equals(COMPLETION_QUERY) && elapsedMillis.get() >= arrivalMillis
+                    ? List.of(createCommand(readMicros))
+                    : List.of(),
             List.of(new Trace(1, List.of(createWrite(true)))));
 
     changes.awaitReads(elapsedMillis::addAndGet);
@@ -123,7 +138,9 @@ class SchemaChangesTest {
             new SqlSession.Server("", "", "", List.of(), 0),
             0,
             false,
-            busy ? constraints.withNextRead(Instant.ofEpochSecond(nextReadSeconds), SCHEMA_ID) : constraints);
+            busy
+                ? constraints.withNextRead(Instant.ofEpochSecond(nextReadSeconds), SCHEMA_ID)
+                : constraints);
     return createCommand(1_000_000)
         .withOperation(
             new Operation(

@@ -2,7 +2,6 @@ package io.raceproof.replay.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.raceproof.stores.sql.model.SchemaConstraints;
 import io.raceproof.protocol.cluster.OperationSource;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Completion;
@@ -12,6 +11,7 @@ import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.replay.plan.Events;
 import io.raceproof.replay.plan.TraceBuilder;
+import io.raceproof.stores.sql.model.SchemaConstraints;
 import io.raceproof.stores.sql.model.SqlDialect;
 import io.raceproof.stores.sql.model.SqlRequest;
 import io.raceproof.stores.sql.model.SqlResult;
@@ -109,7 +109,10 @@ class SeedInstantsTest {
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', textBlock = """
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
       WITH old AS (UPDATE shift SET is_open = false RETURNING id) SELECT id FROM old | ''         | 300 | true
       UPDATE desk d JOIN shift s ON s.till = d.id SET s.is_open = NOT s.is_open      | ''         | 300 | true
       WITH old AS (DELETE FROM shift_log RETURNING id) SELECT id FROM old            | ''         | 300 | false
@@ -127,8 +130,11 @@ class SeedInstantsTest {
         createQuery(statement, SchemaConstraints.UNKNOWN.withUnmodeledWrites())
             .withTarget(events.get(1).accesses().get(0).resource().store());
     events.add(createWrite(3, writeMicros, "other:*").withOperation(operation));
-    OperationSource log = (query, nearMicros) -> events.stream()
-                .filter(event -> query.matches(event) && event.position().startMicros() < nearMicros)
+    OperationSource log =
+        (query, nearMicros) ->
+            events.stream()
+                .filter(
+                    event -> query.matches(event) && event.position().startMicros() < nearMicros)
                 .toList();
 
     assertThat(new SeedInstants(log, actors).findDoubt().isPresent()).isEqualTo(doubted);
@@ -157,7 +163,8 @@ class SeedInstantsTest {
             .toBytes(),
         SqlResult.encodeAll(List.of(SqlResult.ofUpdateCount(1))),
         Completion.REPLIED,
-        new SqlSession(new SqlSession.Server("", "", "", List.of(), 0), 1, false, constraints).toBytes());
+        new SqlSession(new SqlSession.Server("", "", "", List.of(), 0), 1, false, constraints)
+            .toBytes());
   }
 
   private static TraceBuilder createPosting(long traceId, long micros, String shift) {

@@ -142,6 +142,12 @@ public final class LocalTestbed implements Testbed {
   }
 
   @Override
+  public Optional<Bytes> findClassFile(String service, String className) {
+    return Optional.ofNullable(directory.catalog().get(service))
+        .flatMap(entry -> ClassFiles.findClassFile(entry, className));
+  }
+
+  @Override
   public Optional<String> findService(String target) {
     return directory
         .findCertainService(target)

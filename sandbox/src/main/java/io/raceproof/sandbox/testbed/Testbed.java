@@ -25,6 +25,12 @@ public interface Testbed {
   boolean canStartService(String service);
 
   /**
+   * Returns the class file of {@code className}, if the catalog entry of {@code service} leads to
+   * it.
+   */
+  Optional<Bytes> findClassFile(String service, String className);
+
+  /**
    * Returns the catalog service at {@code target}, a {@code host:port}, if the address tells. It
    * may start the services whose entries have no port, which fails the calls that wait, so the run
    * must not continue.

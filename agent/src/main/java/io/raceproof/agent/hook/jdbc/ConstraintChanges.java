@@ -1,7 +1,5 @@
 package io.raceproof.agent.hook.jdbc;
 
-import io.raceproof.protocol.event.Resource;
-import java.util.stream.Stream;
 import io.raceproof.agent.context.Command;
 import io.raceproof.agent.context.Tracer;
 import io.raceproof.protocol.codec.Bytes;
@@ -10,11 +8,13 @@ import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Protocol;
+import io.raceproof.protocol.event.Resource;
 import io.raceproof.stores.sql.model.SchemaConstraints;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Announces whether earlier writes may have carried outdated constraints. Each read repeats the
@@ -28,7 +28,12 @@ final class ConstraintChanges {
   /** Notes the tables of {@code previous} which differ in {@code current}. */
   void addChanges(SchemaConstraints previous, SchemaConstraints current) {
     long nowNanos = System.nanoTime();
-    changeNanosByTable.keySet().removeIf(table -> !table.equals(SchemaConstraints.ANY_TABLE) && !current.byTable().containsKey(table));
+    changeNanosByTable
+        .keySet()
+        .removeIf(
+            table ->
+                !table.equals(SchemaConstraints.ANY_TABLE)
+                    && !current.byTable().containsKey(table));
     previous.byTable().entrySet().stream()
         .filter(table -> !table.getValue().equals(current.byTable().get(table.getKey())))
         .flatMap(table -> Stream.of(table.getKey(), SchemaConstraints.ANY_TABLE))
@@ -38,17 +43,19 @@ final class ConstraintChanges {
   /** Emits an event for each change, and then one for the read that began at {@code startNanos}. */
   void announceRead(String schemaId, long startNanos) {
     changeNanosByTable.keySet().stream()
-        .collect(Collectors.groupingBy(changeNanosByTable::get, Collectors.mapping(SchemaConstraints::getChangeKey, Collectors.toList())))
+        .collect(
+            Collectors.groupingBy(
+                changeNanosByTable::get,
+                Collectors.mapping(SchemaConstraints::getChangeKey, Collectors.toList())))
         .forEach((nanos, keys) -> Tracer.runJob(JOB_NAME, () -> emitCommand(nanos, keys)));
-    Tracer.runJob(JOB_NAME, () -> emitCommand(startNanos, List.of(SchemaConstraints.getCompletionKey(schemaId))));
+    Tracer.runJob(
+        JOB_NAME,
+        () -> emitCommand(startNanos, List.of(SchemaConstraints.getCompletionKey(schemaId))));
   }
 
   /** The command's request is the time since {@code changeNanos}, in microseconds. */
   private static void emitCommand(long changeNanos, List<Resource> keys) {
-    List<Access> accesses =
-        keys.stream()
-            .map(key -> Access.of(key, AccessType.READ))
-            .toList();
+    List<Access> accesses = keys.stream().map(key -> Access.of(key, AccessType.READ)).toList();
     Bytes age = Bytes.ofUtf8(Long.toString((System.nanoTime() - changeNanos) / 1000));
     Command command = Command.begin(0, accesses.get(0).resource().hashKey());
     if (command != null) {

@@ -1,6 +1,5 @@
 package io.raceproof.agent.hook.jdbc;
 
-import org.jspecify.annotations.Nullable;
 import io.raceproof.agent.context.ContentSource;
 import io.raceproof.agent.context.EventContent;
 import io.raceproof.agent.redact.Redactor;
@@ -21,6 +20,7 @@ import io.raceproof.stores.sql.model.SqlStatement;
 import io.raceproof.stores.sql.model.SqlValue;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The statements and results of one command, which are redacted and classified off the request's
@@ -128,7 +128,10 @@ record SqlContent(
     }
 
     Operation createOperation(
-        List<SqlStatement> statements, Bytes response, Completion completion, @Nullable SchemaConstraints constraints) {
+        List<SqlStatement> statements,
+        Bytes response,
+        Completion completion,
+        @Nullable SchemaConstraints constraints) {
       return new Operation(
           Protocol.SQL,
           identity.toString(),
@@ -136,10 +139,7 @@ record SqlContent(
           response,
           completion,
           new SqlSession(
-                  session.server(),
-                  session.transactionId(),
-                  session.snapshotReads(),
-                  constraints)
+                  session.server(), session.transactionId(), session.snapshotReads(), constraints)
               .toBytes());
     }
   }

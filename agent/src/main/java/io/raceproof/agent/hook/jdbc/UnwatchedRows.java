@@ -5,7 +5,6 @@ import io.raceproof.stores.sql.model.SchemaConstraints;
 import io.raceproof.stores.sql.model.StatementModel;
 import io.raceproof.stores.sql.model.TableScan;
 import java.util.List;
-import java.util.Map;
 
 /** Counts the statements that reach rows through a view, a trigger or a cascade. */
 final class UnwatchedRows {

@@ -1,10 +1,10 @@
 package io.raceproof.stores.redis.server;
 
-import io.raceproof.stores.redis.model.KeyType;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.stores.redis.model.Cell;
 import io.raceproof.stores.redis.model.KeyEffect;
+import io.raceproof.stores.redis.model.KeyType;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;

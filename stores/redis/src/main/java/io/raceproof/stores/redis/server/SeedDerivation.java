@@ -1,9 +1,7 @@
 package io.raceproof.stores.redis.server;
 
-import java.util.function.Predicate;
-import java.util.stream.Stream;
-import io.raceproof.stores.api.RecordedTimes;
 import io.raceproof.protocol.event.AccessType;
+import io.raceproof.stores.api.RecordedTimes;
 import io.raceproof.stores.redis.model.Cell;
 import io.raceproof.stores.redis.model.KeyEffect;
 import io.raceproof.stores.redis.model.KeyType;
@@ -18,7 +16,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Derives the initial state of one server's keys; journal/redis-seeding.md explains the cut. */
 final class SeedDerivation {
@@ -132,16 +132,29 @@ final class SeedDerivation {
   private void applyOverlappingIncrements(List<Observation> observations) {
     Observation first = observations.get(0);
     int sign = Long.signum(first.computeDelta());
-    streamOverlappingWrites(observations, write -> sign != 0 && write.incrementsCellOf(first) && Long.signum(write.computeDelta()) == sign)
+    streamOverlappingWrites(
+            observations,
+            write ->
+                sign != 0
+                    && write.incrementsCellOf(first)
+                    && Long.signum(write.computeDelta()) == sign)
         .map(observation -> (KeyEffect.CellAccess) observation.effect)
-        .min(Comparator.comparingLong(access -> sign * Long.parseLong(access.before().value().toUtf8())))
-        .ifPresent(access -> getHistory(first.getKey()).applyEffect(convertToRead(access, access.before())));
+        .min(
+            Comparator.comparingLong(
+                access -> sign * Long.parseLong(access.before().value().toUtf8())))
+        .ifPresent(
+            access ->
+                getHistory(first.getKey()).applyEffect(convertToRead(access, access.before())));
   }
 
   /** Streams the leading {@code selected} writes of one key that may have preceded the first. */
-  private static Stream<Observation> streamOverlappingWrites(List<Observation> observations, Predicate<Observation> selected) {
+  private static Stream<Observation> streamOverlappingWrites(
+      List<Observation> observations, Predicate<Observation> selected) {
     return observations.stream()
-        .filter(observation -> !(observation.effect instanceof KeyEffect.Publication || observation.effect instanceof KeyEffect.TtlWrite))
+        .filter(
+            observation ->
+                !(observation.effect instanceof KeyEffect.Publication
+                    || observation.effect instanceof KeyEffect.TtlWrite))
         .takeWhile(selected)
         .filter(observation -> observation.mayStartBeforeEndOf(observations.get(0)));
   }
@@ -241,7 +254,8 @@ final class SeedDerivation {
     }
 
     boolean mayStartBeforeEndOf(Observation other) {
-      return command.event().position().startMicros() <= RecordedTimes.getLatestEndMicros(other.command.event(), command.event());
+      return command.event().position().startMicros()
+          <= RecordedTimes.getLatestEndMicros(other.command.event(), command.event());
     }
 
     boolean incrementsCellOf(Observation other) {

@@ -555,9 +555,15 @@ class RedisStoreTest {
 
   @ParameterizedTest
   @CsvSource({
-    "RPUSH k a, LLEN k, true, 1", "RPUSH k a, LLEN k, false, 2", "INCR k, GET k, true, 1", "DECRBY k 5, GET k, true, -5", "HINCRBY k f 1, HGET k f, true, 1", "INCR k, GET k, false, 2"
+    "RPUSH k a, LLEN k, true, 1",
+    "RPUSH k a, LLEN k, false, 2",
+    "INCR k, GET k, true, 1",
+    "DECRBY k 5, GET k, true, -5",
+    "HINCRBY k f 1, HGET k f, true, 1",
+    "INCR k, GET k, false, 2"
   })
-  void ordersOverlappingWritesByTheirReplies(String write, String read, boolean overlapping, String expected) throws IOException {
+  void ordersOverlappingWritesByTheirReplies(
+      String write, String read, boolean overlapping, String expected) throws IOException {
     client.sendCommand(write);
     client.recordCommand(write);
     client.switchTrace(0);

@@ -93,7 +93,9 @@ public record SchemaConstraints(String digest, Map<String, List<String>> byTable
   }
 
   public List<String> listTables() {
-    return byTable.keySet().stream().filter(name -> !name.equals(NEXT_READ) && !name.equals(Operation.UNMODELED_WRITES_HINT)).toList();
+    return byTable.keySet().stream()
+        .filter(name -> !name.equals(NEXT_READ) && !name.equals(Operation.UNMODELED_WRITES_HINT))
+        .toList();
   }
 
   public boolean hasNonTransactionalTable() {

@@ -17,13 +17,14 @@ final class UnmodeledWrites {
   private UnmodeledWrites() {}
 
   /**
-   * Whether {@code write} may have changed rows of {@code table} that its accesses omit. Code in the
-   * server may write any table, so it counts only if one of {@code queries} locks its rows, and so
-   * would have made that code wait.
+   * Whether {@code write} may have changed rows of {@code table} that its accesses omit. Code in
+   * the server may write any table, so it counts only if one of {@code queries} locks its rows, and
+   * so would have made that code wait.
    */
   static boolean mayChangeTable(Operation write, String table, List<Execution> queries) {
     SchemaConstraints constraints = SqlSession.fromBytes(write.seedHints()).constraints();
-    if (constraints == null || !constraints.byTable().containsKey(Operation.UNMODELED_WRITES_HINT)) {
+    if (constraints == null
+        || !constraints.byTable().containsKey(Operation.UNMODELED_WRITES_HINT)) {
       return false;
     }
     Pattern tableName = Pattern.compile("(?i)(?<![\\w$])" + Pattern.quote(table) + "(?![\\w$])");
