@@ -13,7 +13,7 @@ import java.util.Objects;
  * Races whose fixes read a column or a row that the racy build never touched. Arguments: the
  * service's port and the database's URL. {@code BUILD} is {@code fixed}, {@code broken} for fixes
  * that leave the race, {@code absent-row} for a lock that holds only while a row is absent, {@code
- * tier-filter} or {@code tier-text} for one that exempts a tier, or unset. In a statement,
+ * tier-*} for one that exempts a tier, {@code entity-lock} or {@code copied-rank} for correct locks that read it, or unset. In a statement,
  * {@code @} stands for the scenario's table.
  */
 public final class SqlFixScenarios {
@@ -82,19 +82,35 @@ public final class SqlFixScenarios {
   private void sellUnderConditionalLock() throws SQLException, InterruptedException {
     connection.setAutoCommit(false);
     if (BUILD.startsWith("tier-")) {
-      boolean exempt =
-          BUILD.equals("tier-filter")
-              ? execute("SELECT id FROM @" + filter + " AND tier <> 'wholesale'").isEmpty()
-              : execute("SELECT tier FROM @" + filter).equals("wholesale");
-      if (!exempt) {
+      if (!isExempt()) {
         execute("SELECT id FROM @" + filter + " FOR UPDATE");
       }
+    } else if (BUILD.equals("entity-lock")) {
+      execute("SELECT * FROM @" + filter + " FOR UPDATE");
+    } else if (BUILD.equals("copied-rank")) {
+      String rank = execute("SELECT rank FROM @" + filter + " FOR UPDATE");
+      execute("INSERT INTO sales (rank) VALUES (" + rank + ")");
     } else if (!BUILD.isEmpty()) {
       String condition = BUILD.equals("fixed") ? "" : " AND exclusive = true";
       execute("SELECT exclusive FROM @" + filter + condition + " FOR UPDATE");
     }
     execute("UPDATE @ SET quantity = " + (readQuantity("quantity") - 3) + filter);
     connection.commit();
+  }
+
+  private boolean isExempt() throws SQLException {
+    return switch (BUILD) {
+      case "tier-filter" -> execute("SELECT id FROM @" + filter + " AND tier <> 'wholesale'").isEmpty();
+      case "tier-text" -> execute("SELECT tier FROM @" + filter).equals("wholesale");
+      case "tier-number" -> execute("SELECT rank FROM @" + filter).equals("37");
+      case "tier-wildcard" -> execute("SELECT * FROM @" + filter).equals("37");
+      case "tier-table" -> execute("SELECT rank FROM ranks" + filter).equals("37");
+      default -> {
+        String rank = execute("SELECT rank FROM @" + filter + " FOR UPDATE");
+        connection.commit();
+        yield rank.equals("37");
+      }
+    };
   }
 
   /** The fix claims the row through a nullable column, and does no work on any sample but NULL. */

@@ -39,9 +39,13 @@ final class AssumedAbsences {
     this.traceIds = traceIds;
   }
 
+  boolean isOfRecordedRequest(Event event) {
+    return traceIds.contains(event.position().traceId());
+  }
+
   void addRun(List<UnknownRead> reads, List<Event> runEvents) {
     for (Event event : runEvents) {
-      if (!traceIds.contains(event.position().traceId())) {
+      if (!isOfRecordedRequest(event)) {
         continue;
       }
       for (Access access : event.accesses()) {
@@ -135,7 +139,7 @@ final class AssumedAbsences {
     return commandsByRead.entrySet().stream()
         .filter(
             read ->
-                read.getKey().sample().row() == null
+                (read.getKey().sample().row() == null || !read.getKey().sample().listUnboundedCells().isEmpty())
                     && !writtenPatterns.contains(
                         StoreDrivers.getPattern(read.getKey().resource().withoutField()))
                     && read.getValue().accesses().stream()

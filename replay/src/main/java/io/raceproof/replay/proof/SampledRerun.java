@@ -47,6 +47,10 @@ final class SampledRerun {
         round++) {
       verdict = exploreVariants(verdict);
     }
+    // This comes after the samples, so that a build which still does harm reproduces it.
+    if (verdict.dismissesWitness() && seed.requireCopies()) {
+      verdict = exploreVariants(verdict);
+    }
     return verdict.dismissesWitness() ? findDoubtOnAbsentState().orElse(verdict) : verdict;
   }
 

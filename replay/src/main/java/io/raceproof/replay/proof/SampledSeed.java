@@ -27,8 +27,6 @@ import java.util.stream.Stream;
  * runs collect the reads that no sample covers yet. Not thread-safe.
  */
 final class SampledSeed implements Seed {
-  private static final int MAX_ALTERNATIVE_COUNT = 3;
-
   private final Seed original;
   private final StoreSet stores;
   private final Map<Resource, StoreState.Entry> rows = new LinkedHashMap<>();
@@ -36,7 +34,9 @@ final class SampledSeed implements Seed {
   private final Map<StateSample, Event> commandsByOpenSample = new LinkedHashMap<>();
   private final AssumedAbsences absences;
   private final List<Event> observations = new ArrayList<>();
+  private final UnboundedReads unboundedReads = new UnboundedReads();
   private int variantIndex;
+  private boolean copiesRequired;
 
   SampledSeed(Seed original, StoreSet stores, AssumedAbsences absences) {
     this.absences = absences;
@@ -50,7 +50,7 @@ final class SampledSeed implements Seed {
   int countVariants() {
     return 1
         + Math.min(
-            MAX_ALTERNATIVE_COUNT,
+StateSample.MAX_ALTERNATIVE_COUNT,
             cells.values().stream().mapToInt(cell -> cell.alternatives().size()).max().orElse(0));
   }
 
@@ -92,6 +92,14 @@ final class SampledSeed implements Seed {
     return adopted;
   }
 
+  /**
+   * Makes the cells that no samples cover unknown again, and returns whether a run has read one.
+   */
+  boolean requireCopies() {
+    copiesRequired = !unboundedReads.isEmpty();
+    return copiesRequired;
+  }
+
   /** Adds the rows that the runs took as absent, and returns whether there was one. */
   boolean adoptAbsentState() {
     List<StoreState.Entry> absentRows = absences.listRows();
@@ -127,8 +135,9 @@ final class SampledSeed implements Seed {
 
   @Override
   public List<UnknownRead> findUnknownReads(List<Event> runEvents) {
+    List<UnknownRead> reads = original.findUnknownReads(runEvents);
     List<UnknownRead> open =
-        original.findUnknownReads(runEvents).stream()
+        reads.stream()
             .filter(read -> !isCovered(read.sample()) && !isRestored(read, runEvents))
             .toList();
     for (UnknownRead read : open) {
@@ -139,7 +148,8 @@ final class SampledSeed implements Seed {
       }
     }
     absences.addRun(open, runEvents);
-    return open;
+    List<UnknownRead> unbounded = unboundedReads.addRun(reads, runEvents.stream().filter(absences::isOfRecordedRequest).filter(SampledSeed::findsRow).toList());
+    return copiesRequired ? Stream.concat(open.stream(), unbounded.stream()).toList() : open;
   }
 
   @Override

@@ -23,8 +23,10 @@ class SqlFixRerunIT extends VerdictFixture {
       """
       CREATE TABLE t_version (id BIGINT PRIMARY KEY, quantity INT NOT NULL, version INT NOT NULL);
       CREATE TABLE t_guard (id BIGINT PRIMARY KEY, on_hand INT NOT NULL, reserved INT NOT NULL);
-      CREATE TABLE t_flag (id BIGINT PRIMARY KEY, quantity INT NOT NULL, exclusive BOOLEAN NOT NULL DEFAULT true, tier TEXT NOT NULL DEFAULT 'standard');
+      CREATE TABLE t_flag (rank INT NOT NULL DEFAULT 0, id BIGINT PRIMARY KEY, quantity INT NOT NULL, exclusive BOOLEAN NOT NULL DEFAULT true, tier TEXT NOT NULL DEFAULT 'standard');
       CREATE TABLE t_claim (id BIGINT PRIMARY KEY, quantity INT NOT NULL, claimant TEXT);
+      CREATE TABLE ranks (id BIGINT PRIMARY KEY, rank INT NOT NULL);
+      CREATE TABLE sales (id BIGSERIAL PRIMARY KEY, rank INT NOT NULL);
       CREATE TABLE products (id BIGINT PRIMARY KEY);
       CREATE TABLE product_locks (id BIGINT PRIMARY KEY);
       CREATE TABLE t_lock (id BIGINT PRIMARY KEY REFERENCES products, quantity INT NOT NULL);
@@ -33,7 +35,7 @@ class SqlFixRerunIT extends VerdictFixture {
       """
       INSERT INTO t_version VALUES (1, 20, 7), (1000, 20, 7);
       INSERT INTO t_guard VALUES (1000, 10, 5);
-      INSERT INTO t_flag VALUES (1000, 20, false, 'wholesale');
+      INSERT INTO t_flag VALUES (37, 1000, 20, false, 'wholesale');
       INSERT INTO t_claim VALUES (1000, 20, NULL);
       INSERT INTO products VALUES (1000);
       INSERT INTO t_lock VALUES (1000, 20);
@@ -73,9 +75,10 @@ class SqlFixRerunIT extends VerdictFixture {
       assertThat(rerunBundles(bundlesByTable.get(table), "broken")).as(table).isEqualTo(3);
     }
     assertThat(rerunBundles(bundlesByTable.get("t_lock"), "absent-row")).isEqualTo(3);
-    for (String build : List.of("tier-filter", "tier-text")) {
-      assertThat(rerunBundles(bundlesByTable.get("t_flag"), build)).as(build).isEqualTo(3);
-    }
+    assertThat(List.of("tier-filter", "tier-text", "tier-number", "tier-wildcard", "tier-table", "tier-locking"))
+        .allSatisfy(build -> assertThat(rerunBundles(bundlesByTable.get("t_flag"), build)).isEqualTo(3));
+    assertThat(List.of("entity-lock", "copied-rank"))
+        .allSatisfy(build -> assertThat(rerunBundles(bundlesByTable.get("t_flag"), build)).isZero());
     checkRemedies(bundlesByTable.get("t_lock"));
   }
 

@@ -1,5 +1,6 @@
 package io.raceproof.stores.sql.server;
 
+import io.raceproof.stores.api.StateSample;
 import io.raceproof.stores.sql.model.Condition;
 import io.raceproof.stores.sql.model.JdbcValues;
 import io.raceproof.stores.sql.model.SessionDefaults;
@@ -229,6 +230,18 @@ final class Placeholders {
         .orElseGet(() -> Stream.of(bound));
   }
 
+  /** Whether {@code column} is an enumeration whose every label a rerun tries. */
+  static boolean hasFewLabels(Table.Column column) {
+    long labelCount = streamLabels(column).distinct().count();
+    return labelCount > 1 && labelCount <= 1 + StateSample.MAX_ALTERNATIVE_COUNT;
+  }
+
+  private static Stream<SqlValue> streamLabels(Table.Column column) {
+    return STRING_LITERAL
+        .matcher(String.join(" ", column.constraints())).results()
+        .map(label -> SqlValue.ofText(label.group(1)));
+  }
+
   /** Returns valid values of {@code column} that are far from each other. */
   static Stream<SqlValue> proposeVariants(Table.Column column) {
     if (column.type() == Types.BIT || column.type() == Types.BOOLEAN) {
@@ -250,10 +263,7 @@ final class Placeholders {
             : column.type() == Types.DATE ? SqlValue.ofText("2000-01-01") : createValue(column, 1);
     boolean flag = column.type() == Types.BIT || column.type() == Types.BOOLEAN;
     return Stream.concat(
-        STRING_LITERAL
-            .matcher(String.join(" ", column.constraints()))
-            .results()
-            .map(label -> SqlValue.ofText(label.group(1))),
+streamLabels(column),
         Stream.of(
             first,
             flag || JdbcValues.isNumericType(column.type()) ? SqlValue.ofNumber(1) : second));

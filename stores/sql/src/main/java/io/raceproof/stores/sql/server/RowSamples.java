@@ -17,9 +17,6 @@ record RowSamples(Database database, RowKnowledge knowledge) {
   /** Above the serial numbers of a seed's own placeholders, and within a {@code SMALLINT}. */
   private static final int FIRST_SERIAL_NUMBER = 10_000;
 
-  private static final Set<Integer> TEXT_TYPES =
-      Set.of(Types.CHAR, Types.VARCHAR, Types.LONGVARCHAR);
-
   /**
    * Returns no sample if one of {@code cells} belongs to a table without a key. A cell that a
    * recorded statement used keeps the placeholder which reproduces that statement's result.
@@ -105,24 +102,6 @@ record RowSamples(Database database, RowKnowledge knowledge) {
         .forEach(
             column -> cells.put(column.name(), Placeholders.createValue(column, serialNumber)));
     return new Row(cells);
-  }
-
-  /**
-   * Whether {@code scan} asks by name for unconstrained text that no statement of {@code run}
-   * tests. The code may compare it with a constant, which no sample would equal.
-   */
-  static boolean mayCompareText(BoundScan scan, String columnName, List<BoundStatement> run) {
-    Table.Column column = scan.table().getColumn(columnName);
-    return TEXT_TYPES.contains(column.type())
-        && column.constraints().isEmpty()
-        && !scan.table().isUnique(columnName)
-        && scan.scan().valueColumns().contains(columnName)
-        && run.stream()
-            .flatMap(statement -> statement.scans().stream())
-            .noneMatch(
-                other ->
-                    other.table().equals(scan.table())
-                        && other.scan().filterColumns().contains(columnName));
   }
 
   /**

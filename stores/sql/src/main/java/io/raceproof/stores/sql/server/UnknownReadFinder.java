@@ -452,12 +452,11 @@ final class UnknownReadFinder {
             placeholders,
             formatRecordedKey(scan, lookup.withDefaults(cells.get(0).row().getInitialRow())),
             /* mayBeNew= */ false,
-            isUnrecordedQuery(statement)
-                    && cells.stream()
-                        .anyMatch(
-                            cell -> RowSamples.mayCompareText(scan, cell.column(), runStatements))
-                ? StateSample.NONE
-                : samples.sampleCells(statement, scan, cells)));
+samples.sampleCells(statement, scan, cells).withUnboundedFields(listUnboundedColumns(statement, scan))));
+  }
+
+  private List<String> listUnboundedColumns(BoundStatement statement, BoundScan scan) {
+    return new UnboundedColumns(knowledge, state.getReplayedStatements(), runStatements).listColumns(statement, scan);
   }
 
   private void addUnknownRows(BoundStatement statement, BoundScan scan) {
@@ -473,7 +472,7 @@ final class UnknownReadFinder {
             List.of(),
             formatRecordedKey(scan, lookup),
             /* mayBeNew= */ true,
-            samples.sampleRow(statement, scan)));
+            samples.sampleRow(statement, scan).withUnboundedFields(listUnboundedColumns(statement, scan))));
   }
 
   /** Returns a key under which agents record {@code row}; empty unless it has a unique key. */
