@@ -36,7 +36,7 @@ import net.sf.jsqlparser.util.deparser.ExpressionDeParser;
 import net.sf.jsqlparser.util.deparser.SelectDeParser;
 import org.jspecify.annotations.Nullable;
 
-/** Rewrites a MERGE of one row of values as the INSERT that has the same model. */
+/** Rewrites a MERGE of one row of values as the INSERT that has the same model. Its match is a subquery, because it sees no uncommitted row. */
 final class MergeRewriter {
   private final String sourceAlias;
   private final Map<String, Expression> sourceValues = new HashMap<>();
@@ -97,11 +97,12 @@ final class MergeRewriter {
       return Optional.empty();
     }
     return Optional.of(
-        "insert into %s (%s) values (%s) on conflict do %s"
+        "insert into %s (%s) select %s where not exists (select null from %1$s where %s) on conflict do %s"
             .formatted(
                 merge.getTable(),
                 formatColumns(insert.getColumns()),
                 formatValues(insert.getValues()),
+formatValue(merge.getOnCondition()),
                 update == null ? "nothing" : formatUpdate(update)));
   }
 

@@ -36,6 +36,10 @@ public record StatementModel(
     return scans.get(0);
   }
 
+  public StatementModel withoutSubqueries() {
+    return new StatementModel(kind, List.of(getTarget()), List.of(), outputs, insertedRows, assignments, limit, sortColumns, traits);
+  }
+
   public boolean isAggregate() {
     return outputs.stream().anyMatch(Output::isAggregate);
   }
@@ -122,7 +126,9 @@ public record StatementModel(
     /** A filter tests an aggregate, whose value the result may not show. */
     AGGREGATE_FILTER,
     /** A filter depends on the server's clock. */
-    CLOCK_FILTER
+    CLOCK_FILTER,
+    /** A MERGE, whose match is a scan of its target's table. */
+    MERGE
   }
 
   /** A column of the scan at {@code scanIndex}, which is -1 if only the schema can tell. */

@@ -117,6 +117,7 @@ final class StatementParser {
     if (statement instanceof Merge merge) {
       Optional<String> insert = MergeRewriter.toInsert(merge);
       if (insert.isPresent()) {
+        model.addTrait(StatementModel.Trait.MERGE);
         return interpretStatement(SqlSyntax.parseTemplate(insert.get(), 0), false);
       }
     }

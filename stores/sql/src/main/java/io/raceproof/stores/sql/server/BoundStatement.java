@@ -84,6 +84,10 @@ record BoundStatement(
                                 .equals(database.getIdentity().database()))
                 ? bindScans(execution, database, session.server().schema())
                 : List.of();
+        if (isUniqueMerge(execution, scans)) {
+          execution = new Execution(execution.statement(), execution.model().withoutSubqueries(), execution.result());
+          scans = List.of(scans.get(0));
+        }
         if (scans.isEmpty() || scans.get(0).table().transactional()) {
           statements.add(new BoundStatement(event, kind, session, execution, scans));
         } else if (kind.executesStatements()) {
@@ -98,6 +102,13 @@ record BoundStatement(
       }
     }
     return statements;
+  }
+
+  /** A unique key on the matched columns stops a second insert, as in ON CONFLICT. */
+  private static boolean isUniqueMerge(Execution execution, List<BoundScan> scans) {
+    return execution.model().traits().contains(StatementModel.Trait.MERGE)
+        && scans.size() == 2
+        && scans.get(1).table().uniqueKeys().stream().anyMatch(scans.get(1).getEqualities()::hasValues);
   }
 
   private static Execution mergeView(Execution query, Database database, String defaultSchema) {

@@ -67,6 +67,7 @@ final class UnknownReadFinder {
           if (statement.getResult().hasAffectedRows()) {
             checkCounters(statement);
             checkConditionalInsert(statement);
+            checkMerge(statement);
             knowledge.addWrite(statement);
           }
         } else if (mayWrite(statement)) {
@@ -309,6 +310,32 @@ final class UnknownReadFinder {
               /* mayBeNew= */ true,
               new StateSample(row, List.of())));
     }
+  }
+
+  /** The update count of a MERGE does not show whether its row existed. */
+  private void checkMerge(BoundStatement merge) {
+    Table table = merge.getTarget().table();
+    if (merge.getModel().kind() == Kind.UPSERT
+        && merge.getModel().traits().contains(StatementModel.Trait.MERGE)
+        && merge.listReadScans().stream()
+            .filter(match -> match.table().equals(table) && !knowledge.areRowsKnown(match))
+            .anyMatch(match -> missesInsertedRow(merge, match))) {
+      addRead(
+          merge,
+          "",
+          "two concurrent MERGE statements can both insert into "
+              + table.name()
+              + ", which has no unique key on their matched columns. The recording does not show whether the row already existed",
+          "add that unique key, or " + describeRemedy(merge, "a dump with the rows of " + table.name()));
+    }
+  }
+
+  private boolean missesInsertedRow(BoundStatement reader, BoundScan scan) {
+    return knowledge
+        .streamWrites(scan.table())
+        .filter(write -> runTimeline.getVisibility(write, reader) != Timeline.Visibility.VISIBLE)
+        .flatMap(write -> write.listInsertedRows().stream())
+        .anyMatch(scan::mayMatch);
   }
 
   private void checkCounters(BoundStatement write) {

@@ -34,10 +34,10 @@ class SqlClassifierTest {
       INSERT INTO uses (code) VALUES ('A') ON CONFLICT (code) DO NOTHING | CLAIM uses:code=A; APPEND uses:*; CLAIM uses:code=a
       INSERT INTO t (id, total) VALUES (1, 2) ON CONFLICT (id) DO UPDATE SET total = t.total + EXCLUDED.total | INCREMENT t:id=1; APPEND t:*
       INSERT INTO t (id, total) VALUES (1, 2) ON DUPLICATE KEY UPDATE total = VALUES(total) | WRITE t:id=1; APPEND t:*
-      merge into m as t using (select cast(1 as bigint) id, cast(2 as numeric(38,2)) total) as s on (t.id=s.id) when not matched then insert (id, total) values (s.id, s.total) when matched and s.total is null then delete when matched then update set total = s.total | WRITE m:id=1; APPEND m:*
-      merge into m as t using (select cast('a' as uuid) uuid, cast(2 as int) number, cast(3 as int) version) as s on (t.uuid=s.uuid) when not matched then insert (uuid, total, version) values (s.uuid, s.number, s.version) when matched and t.version<=s.version then update set total = s.number, version = s.version | CLAIM m:uuid=a; APPEND m:*
-      MERGE INTO t USING (VALUES (1, 2)) s (k, n) ON k = id WHEN MATCHED THEN UPDATE SET total = total + n WHEN NOT MATCHED THEN INSERT (id, total) VALUES (k, n) | INCREMENT t:id=1; APPEND t:*
-      MERGE INTO t USING (SELECT 1::int AS id) s ON t.id = s.id WHEN NOT MATCHED THEN INSERT (id) VALUES (s.id) | CLAIM t:id=1; APPEND t:*
+      merge into m as t using (select cast(1 as bigint) id, cast(2 as numeric(38,2)) total) as s on (t.id=s.id) when not matched then insert (id, total) values (s.id, s.total) when matched and s.total is null then delete when matched then update set total = s.total | READ m:id=1; WRITE m:id=1; APPEND m:*
+      merge into m as t using (select cast('a' as uuid) uuid, cast(2 as int) number, cast(3 as int) version) as s on (t.uuid=s.uuid) when not matched then insert (uuid, total, version) values (s.uuid, s.number, s.version) when matched and t.version<=s.version then update set total = s.number, version = s.version | READ m:uuid=a; CLAIM m:uuid=a; APPEND m:*
+      MERGE INTO t USING (VALUES (1, 2)) s (k, n) ON k = id WHEN MATCHED THEN UPDATE SET total = total + n WHEN NOT MATCHED THEN INSERT (id, total) VALUES (k, n) | READ t:id=1; INCREMENT t:id=1; APPEND t:*
+      MERGE INTO t USING (SELECT 1::int AS id) s ON t.id = s.id WHEN NOT MATCHED THEN INSERT (id) VALUES (s.id) | READ t:id=1; CLAIM t:id=1; APPEND t:*
       REPLACE INTO t (id, total) VALUES (1, 2) | WRITE t:id=1; APPEND t:*
       INSERT INTO uses (code) SELECT 'A' WHERE NOT EXISTS (SELECT 1 FROM uses WHERE code = 'A') | READ uses:code=A; CLAIM uses:code=A; APPEND uses:*; READ uses:code=a; CLAIM uses:code=a
       SELECT EXISTS (SELECT 1 FROM users WHERE lower(email) = lower('a@b')) | READ users:email=a@b
