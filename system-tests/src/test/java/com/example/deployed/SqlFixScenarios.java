@@ -13,8 +13,8 @@ import java.util.Objects;
  * Races whose fixes read a column or a row that the racy build never touched. Arguments: the
  * service's port and the database's URL. {@code BUILD} is {@code fixed}, {@code broken} for fixes
  * that leave the race, {@code absent-row} for a lock that holds only while a row is absent, {@code
- * tier-*} for one that exempts a tier, {@code entity-lock} or {@code copied-rank} for correct locks that read it, or unset. In a statement,
- * {@code @} stands for the scenario's table.
+ * tier-*} for one that exempts a tier, {@code entity-lock} or {@code copied-rank} for correct locks
+ * that read it, or unset. In a statement, {@code @} stands for the scenario's table.
  */
 public final class SqlFixScenarios {
   private static final long OVERLAP_MILLIS = 500;
@@ -100,7 +100,8 @@ public final class SqlFixScenarios {
 
   private boolean isExempt() throws SQLException {
     return switch (BUILD) {
-      case "tier-filter" -> execute("SELECT id FROM @" + filter + " AND tier <> 'wholesale'").isEmpty();
+      case "tier-filter" ->
+          execute("SELECT id FROM @" + filter + " AND tier <> 'wholesale'").isEmpty();
       case "tier-text" -> execute("SELECT tier FROM @" + filter).equals("wholesale");
       case "tier-number" -> execute("SELECT rank FROM @" + filter).equals("37");
       case "tier-wildcard" -> execute("SELECT * FROM @" + filter).equals("37");

@@ -139,7 +139,8 @@ final class AssumedAbsences {
     return commandsByRead.entrySet().stream()
         .filter(
             read ->
-                (read.getKey().sample().row() == null || !read.getKey().sample().listUnboundedCells().isEmpty())
+                (read.getKey().sample().row() == null
+                        || !read.getKey().sample().listUnboundedCells().isEmpty())
                     && !writtenPatterns.contains(
                         StoreDrivers.getPattern(read.getKey().resource().withoutField()))
                     && read.getValue().accesses().stream()

@@ -50,7 +50,7 @@ final class SampledSeed implements Seed {
   int countVariants() {
     return 1
         + Math.min(
-StateSample.MAX_ALTERNATIVE_COUNT,
+            StateSample.MAX_ALTERNATIVE_COUNT,
             cells.values().stream().mapToInt(cell -> cell.alternatives().size()).max().orElse(0));
   }
 
@@ -148,7 +148,13 @@ StateSample.MAX_ALTERNATIVE_COUNT,
       }
     }
     absences.addRun(open, runEvents);
-    List<UnknownRead> unbounded = unboundedReads.addRun(reads, runEvents.stream().filter(absences::isOfRecordedRequest).filter(SampledSeed::findsRow).toList());
+    List<UnknownRead> unbounded =
+        unboundedReads.addRun(
+            reads,
+            runEvents.stream()
+                .filter(absences::isOfRecordedRequest)
+                .filter(SampledSeed::findsRow)
+                .toList());
     return copiesRequired ? Stream.concat(open.stream(), unbounded.stream()).toList() : open;
   }
 

@@ -619,6 +619,41 @@ abstract class SeedingContract extends RecordingContract {
                 : 0);
   }
 
+  @Test
+  void seedsOnlyTheExtractedFieldsOfAJsonColumn() throws IOException, SQLException {
+    String query =
+        sandbox.getMetaData().getDatabaseProductName().equals("PostgreSQL")
+            ? "SELECT doc -> 'wallet' ->> '%s' FROM documents WHERE id = 1"
+            : "SELECT json_unquote(json_extract(doc, '$.wallet.%s')) FROM documents WHERE id = 1";
+    String[] statements = {
+      query.formatted("balance"), query.formatted("state"), query.formatted("absent")
+    };
+    String schema = "CREATE TABLE documents (id INT PRIMARY KEY, doc JSON NOT NULL)";
+    execute(sandbox, schema);
+    execute(
+        production,
+        schema,
+        "INSERT INTO documents VALUES (1, '{\"wallet\": {\"balance\": 500, \"state\": \"open\", \"cap\": 9}}')");
+    try {
+      List<Event> recorded = recordRequest(production, statements);
+      Seed seed = deriveSeed(recorded);
+      List<Event> run = recordRequest(sandbox, statements);
+
+      assertThat(describeResults(run)).isEqualTo(describeResults(recorded));
+      assertThat(seed.findUnknownReads(run)).isEmpty();
+      for (String other :
+          List.of(
+              query.formatted("cap"),
+              "SELECT doc FROM documents WHERE id = 1",
+              "SELECT * FROM documents WHERE id = 1")) {
+        assertThat(seed.findUnknownReads(recordRequest(sandbox, other))).as(other).isNotEmpty();
+      }
+    } finally {
+      execute(sandbox, "DROP TABLE documents");
+      execute(production, "DROP TABLE documents");
+    }
+  }
+
   Seed deriveSeed(List<Event> recorded) throws IOException {
     return deriveSeed(List.of(), recorded);
   }

@@ -75,10 +75,19 @@ class SqlFixRerunIT extends VerdictFixture {
       assertThat(rerunBundles(bundlesByTable.get(table), "broken")).as(table).isEqualTo(3);
     }
     assertThat(rerunBundles(bundlesByTable.get("t_lock"), "absent-row")).isEqualTo(3);
-    assertThat(List.of("tier-filter", "tier-text", "tier-number", "tier-wildcard", "tier-table", "tier-locking"))
-        .allSatisfy(build -> assertThat(rerunBundles(bundlesByTable.get("t_flag"), build)).isEqualTo(3));
+    assertThat(
+            List.of(
+                "tier-filter",
+                "tier-text",
+                "tier-number",
+                "tier-wildcard",
+                "tier-table",
+                "tier-locking"))
+        .allSatisfy(
+            build -> assertThat(rerunBundles(bundlesByTable.get("t_flag"), build)).isEqualTo(3));
     assertThat(List.of("entity-lock", "copied-rank"))
-        .allSatisfy(build -> assertThat(rerunBundles(bundlesByTable.get("t_flag"), build)).isZero());
+        .allSatisfy(
+            build -> assertThat(rerunBundles(bundlesByTable.get("t_flag"), build)).isZero());
     checkRemedies(bundlesByTable.get("t_lock"));
   }
 

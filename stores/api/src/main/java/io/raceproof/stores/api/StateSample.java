@@ -11,10 +11,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param row the row that a lookup by a unique key would find; null if the seed has the row
  * @param cells the unknown cells that the command used, with other values for those that may vary
- * @param unboundedFields the fields of {@code cells} that the code may compare with a constant which
- *     no sample equals
+ * @param unboundedFields the fields of {@code cells} that the code may compare with a constant
+ *     which no sample equals
  */
-public record StateSample(StoreState.@Nullable Entry row, List<Placeholder> cells, List<String> unboundedFields) {
+public record StateSample(
+    StoreState.@Nullable Entry row, List<Placeholder> cells, List<String> unboundedFields) {
   public static final StateSample NONE = new StateSample(null, List.of());
 
   /** The number of values that a rerun tries for a cell, besides the seed's own. */
@@ -43,6 +44,7 @@ public record StateSample(StoreState.@Nullable Entry row, List<Placeholder> cell
   StateSample renameResources(UnaryOperator<Resource> renaming) {
     return new StateSample(
         row == null ? null : new StoreState.Entry(renaming.apply(row.key()), row.value()),
-        cells.stream().map(cell -> cell.renameCell(renaming)).toList(), unboundedFields);
+        cells.stream().map(cell -> cell.renameCell(renaming)).toList(),
+        unboundedFields);
   }
 }

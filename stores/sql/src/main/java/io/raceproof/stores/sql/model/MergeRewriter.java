@@ -36,7 +36,10 @@ import net.sf.jsqlparser.util.deparser.ExpressionDeParser;
 import net.sf.jsqlparser.util.deparser.SelectDeParser;
 import org.jspecify.annotations.Nullable;
 
-/** Rewrites a MERGE of one row of values as the INSERT that has the same model. Its match is a subquery, because it sees no uncommitted row. */
+/**
+ * Rewrites a MERGE of one row of values as the INSERT that has the same model. Its match is a
+ * subquery, because it sees no uncommitted row.
+ */
 final class MergeRewriter {
   private final String sourceAlias;
   private final Map<String, Expression> sourceValues = new HashMap<>();
@@ -102,7 +105,7 @@ final class MergeRewriter {
                 merge.getTable(),
                 formatColumns(insert.getColumns()),
                 formatValues(insert.getValues()),
-formatValue(merge.getOnCondition()),
+                formatValue(merge.getOnCondition()),
                 update == null ? "nothing" : formatUpdate(update)));
   }
 

@@ -110,7 +110,9 @@ final class SelectList {
       return new Output(
           findFirstArgument(item, "sum").isPresent() ? Form.SUM : Form.REPRESENTATIVE, factors);
     }
-    return new Output(hasAggregate(item) ? Form.OTHER_AGGREGATE : Form.OTHER, List.of());
+    return JsonPaths.interpretItem(item, scope)
+        .orElseGet(
+            () -> new Output(hasAggregate(item) ? Form.OTHER_AGGREGATE : Form.OTHER, List.of()));
   }
 
   static boolean hasAggregate(Expression expression) {

@@ -37,7 +37,16 @@ public record StatementModel(
   }
 
   public StatementModel withoutSubqueries() {
-    return new StatementModel(kind, List.of(getTarget()), List.of(), outputs, insertedRows, assignments, limit, sortColumns, traits);
+    return new StatementModel(
+        kind,
+        List.of(getTarget()),
+        List.of(),
+        outputs,
+        insertedRows,
+        assignments,
+        limit,
+        sortColumns,
+        traits);
   }
 
   public boolean isAggregate() {
@@ -145,13 +154,24 @@ public record StatementModel(
    * @param assumptions the values with which a row takes the CASE branch that holds {@code columns}
    * @param minuend the column from which the aggregate is subtracted; null for none
    * @param offset the value that is added to the aggregate; null for none
+   * @param path the parts of a JSON field's path
    */
   public record Output(
       Form form,
       List<ColumnReference> columns,
       List<Assignment> assumptions,
       @Nullable ColumnReference minuend,
-      @Nullable Operand offset) {
+      @Nullable Operand offset,
+      List<Operand> path) {
+    Output(
+        Form form,
+        List<ColumnReference> columns,
+        List<Assignment> assumptions,
+        @Nullable ColumnReference minuend,
+        @Nullable Operand offset) {
+      this(form, columns, assumptions, minuend, offset, List.of());
+    }
+
     public Output(Form form, List<ColumnReference> columns) {
       this(form, columns, List.of());
     }
@@ -160,14 +180,22 @@ public record StatementModel(
       this(form, columns, assumptions, null, null);
     }
 
+    static Output ofJsonField(ColumnReference document, List<Operand> path) {
+      return new Output(Form.JSON_FIELD, List.of(document), List.of(), null, null, path);
+    }
+
     public boolean isAggregate() {
-      return form != Form.COLUMN && form != Form.BALANCE && form != Form.OTHER;
+      return form != Form.COLUMN
+          && form != Form.JSON_FIELD
+          && form != Form.BALANCE
+          && form != Form.OTHER;
     }
 
     public enum Form {
       COLUMN,
       /** A column from which others are subtracted. */
       BALANCE,
+      JSON_FIELD,
       COUNT,
       SUM,
       /** MIN, MAX or AVG: a row with that value gives the same result, if its type can hold it. */

@@ -84,12 +84,9 @@ record BoundStatement(
                                 .equals(database.getIdentity().database()))
                 ? bindScans(execution, database, session.server().schema())
                 : List.of();
-        if (isUniqueMerge(execution, scans)) {
-          execution = new Execution(execution.statement(), execution.model().withoutSubqueries(), execution.result());
-          scans = List.of(scans.get(0));
-        }
         if (scans.isEmpty() || scans.get(0).table().transactional()) {
-          statements.add(new BoundStatement(event, kind, session, execution, scans));
+          statements.add(
+              new BoundStatement(event, kind, session, execution, scans).omitUniqueMatch());
         } else if (kind.executesStatements()) {
           statements.add(
               new BoundStatement(
@@ -104,11 +101,21 @@ record BoundStatement(
     return statements;
   }
 
-  /** A unique key on the matched columns stops a second insert, as in ON CONFLICT. */
-  private static boolean isUniqueMerge(Execution execution, List<BoundScan> scans) {
-    return execution.model().traits().contains(StatementModel.Trait.MERGE)
-        && scans.size() == 2
-        && scans.get(1).table().uniqueKeys().stream().anyMatch(scans.get(1).getEqualities()::hasValues);
+  /** A unique key on the matched columns of a MERGE stops a second insert, as in ON CONFLICT. */
+  private BoundStatement omitUniqueMatch() {
+    boolean unique =
+        getModel().traits().contains(StatementModel.Trait.MERGE)
+            && scans.size() == 2
+            && getTarget().table().uniqueKeys().stream()
+                .anyMatch(scans.get(1).getEqualities()::hasValues);
+    return unique
+        ? new BoundStatement(
+            event,
+            requestKind,
+            session,
+            new Execution(execution.statement(), getModel().withoutSubqueries(), getResult()),
+            List.of(getTarget()))
+        : this;
   }
 
   private static Execution mergeView(Execution query, Database database, String defaultSchema) {
@@ -280,7 +287,8 @@ record BoundStatement(
                 .flatMap(this::resolveColumn)
                 .findFirst()
                 .orElse(null),
-            output.offset())
+            output.offset(),
+            output.path())
         : new Output(Output.Form.OTHER, List.of());
   }
 

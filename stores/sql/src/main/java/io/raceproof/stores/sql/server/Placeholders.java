@@ -238,7 +238,8 @@ final class Placeholders {
 
   private static Stream<SqlValue> streamLabels(Table.Column column) {
     return STRING_LITERAL
-        .matcher(String.join(" ", column.constraints())).results()
+        .matcher(String.join(" ", column.constraints()))
+        .results()
         .map(label -> SqlValue.ofText(label.group(1)));
   }
 
@@ -263,7 +264,7 @@ final class Placeholders {
             : column.type() == Types.DATE ? SqlValue.ofText("2000-01-01") : createValue(column, 1);
     boolean flag = column.type() == Types.BIT || column.type() == Types.BOOLEAN;
     return Stream.concat(
-streamLabels(column),
+        streamLabels(column),
         Stream.of(
             first,
             flag || JdbcValues.isNumericType(column.type()) ? SqlValue.ofNumber(1) : second));

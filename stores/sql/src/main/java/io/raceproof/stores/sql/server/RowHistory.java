@@ -25,6 +25,7 @@ final class RowHistory {
   private final Map<String, SqlValue> initialCells = new HashMap<>();
   private final List<BoundStatement> writes = new ArrayList<>();
   private final List<BoundScan> failedFilters = new ArrayList<>();
+  private final Map<String, JsonFields> jsonFieldsByColumn = new HashMap<>();
   private Row placeholders = Row.EMPTY;
   private Row storedRow = Row.EMPTY;
   private @Nullable BoundStatement insert;
@@ -208,6 +209,29 @@ final class RowHistory {
                     (first, next) -> isStoredSpelling(column, first, next, reader) ? next : first);
               }
             });
+  }
+
+  /** Adds a field to the placeholder of its document, unless a write may have changed it. */
+  void observeJsonField(StatementModel.Output output, SqlValue value, BoundStatement reader) {
+    String column = output.columns().get(0).name();
+    if (writes.stream()
+        .filter(write -> write.getModel().assignsColumn(column))
+        .allMatch(write -> timeline.getVisibility(write, reader) == Visibility.HIDDEN)) {
+      JsonFields fields = jsonFieldsByColumn.computeIfAbsent(column, unused -> new JsonFields());
+      fields.addField(reader, output, value);
+      placeholders = new Row(Map.of(column, fields.toDocument())).withDefaults(placeholders);
+    }
+  }
+
+  /** Whether {@code run} uses only those fields of a JSON column that the recording shows. */
+  boolean coversJsonUses(String column, List<BoundStatement> run) {
+    JsonFields fields = jsonFieldsByColumn.get(column);
+    return fields != null
+        && run.stream()
+            .filter(
+                statement ->
+                    statement.scans().stream().anyMatch(scan -> scan.table().equals(table)))
+            .allMatch(statement -> fields.coversUses(statement, column));
   }
 
   /** A filter shows a value only up to its collation; a result shows it as stored. */

@@ -5,11 +5,9 @@ import io.raceproof.stores.api.Placeholder;
 import io.raceproof.stores.api.StateSample;
 import io.raceproof.stores.sql.model.Condition;
 import io.raceproof.stores.sql.model.SqlValue;
-import java.sql.Types;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Stream;
 
 /** Proposes the rows and values that a rerun tries where a fix reads what the recording lacks. */

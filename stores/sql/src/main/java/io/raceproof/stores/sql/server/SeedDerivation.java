@@ -215,6 +215,11 @@ final class SeedDerivation {
       for (int index = 0; index < values.size(); index++) {
         if (outputs.get(index).form() == Output.Form.BALANCE) {
           observeBalance(outputs.get(index).columns(), values.get(index), joined);
+        } else if (outputs.get(index).form() == Output.Form.JSON_FIELD) {
+          RowHistory row = joined.get(outputs.get(index).columns().get(0).scanIndex());
+          if (row != null) {
+            row.observeJsonField(outputs.get(index), values.get(index), query);
+          }
         }
       }
     }

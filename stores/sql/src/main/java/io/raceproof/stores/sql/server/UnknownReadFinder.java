@@ -326,7 +326,8 @@ final class UnknownReadFinder {
           "two concurrent MERGE statements can both insert into "
               + table.name()
               + ", which has no unique key on their matched columns. The recording does not show whether the row already existed",
-          "add that unique key, or " + describeRemedy(merge, "a dump with the rows of " + table.name()));
+          "add that unique key, or "
+              + describeRemedy(merge, "a dump with the rows of " + table.name()));
     }
   }
 
@@ -382,6 +383,7 @@ final class UnknownReadFinder {
                     .anyMatch(
                         other ->
                             !other.getResult().truncated()
+                                && JsonFields.haveSamePaths(statement, other)
                                 && other.getResult().equals(statement.getResult()))
                 || statement.getModel().isAggregate()
                 || statement.getModel().outputs().stream()
@@ -390,8 +392,15 @@ final class UnknownReadFinder {
     Predicate<String> isTested =
         column -> !filterReproduced && scan.scan().filterColumns().contains(column);
     List<RowKnowledge.UnknownCell> cells =
-        knowledge.listUnknownCells(
-            scan, isTested.or(column -> !valuesReproduced && scan.scan().returnsColumn(column)));
+        knowledge
+            .listUnknownCells(
+                scan, isTested.or(column -> !valuesReproduced && scan.scan().returnsColumn(column)))
+            .stream()
+            .filter(
+                cell ->
+                    scan.scan().valueColumns().contains(TableScan.ALL_COLUMNS)
+                        || !cell.row().coversJsonUses(cell.column(), runStatements))
+            .toList();
     if (!cells.isEmpty()) {
       boolean unrecorded = isUnrecordedQuery(statement);
       List<Placeholder> placeholders =
@@ -479,11 +488,14 @@ final class UnknownReadFinder {
             placeholders,
             formatRecordedKey(scan, lookup.withDefaults(cells.get(0).row().getInitialRow())),
             /* mayBeNew= */ false,
-samples.sampleCells(statement, scan, cells).withUnboundedFields(listUnboundedColumns(statement, scan))));
+            samples
+                .sampleCells(statement, scan, cells)
+                .withUnboundedFields(listUnboundedColumns(statement, scan))));
   }
 
   private List<String> listUnboundedColumns(BoundStatement statement, BoundScan scan) {
-    return new UnboundedColumns(knowledge, state.getReplayedStatements(), runStatements).listColumns(statement, scan);
+    return new UnboundedColumns(knowledge, state.getReplayedStatements(), runStatements)
+        .listColumns(statement, scan);
   }
 
   private void addUnknownRows(BoundStatement statement, BoundScan scan) {
@@ -499,7 +511,9 @@ samples.sampleCells(statement, scan, cells).withUnboundedFields(listUnboundedCol
             List.of(),
             formatRecordedKey(scan, lookup),
             /* mayBeNew= */ true,
-            samples.sampleRow(statement, scan).withUnboundedFields(listUnboundedColumns(statement, scan))));
+            samples
+                .sampleRow(statement, scan)
+                .withUnboundedFields(listUnboundedColumns(statement, scan))));
   }
 
   /** Returns a key under which agents record {@code row}; empty unless it has a unique key. */
