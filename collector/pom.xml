@@ -52,9 +52,5 @@
       <artifactId>slf4j-simple</artifactId>
       <scope>test</scope>
     </dependency>
-    <dependency>
-      <groupId>io.raceproof</groupId>
-      <artifactId>raceproof-test-support</artifactId>
-    </dependency>
   </dependencies>
 </project>

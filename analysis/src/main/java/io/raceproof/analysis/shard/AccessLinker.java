@@ -5,6 +5,7 @@ import static io.raceproof.analysis.shard.AccessLog.NONE;
 import io.raceproof.analysis.shard.AccessLog.Link;
 import io.raceproof.analysis.shard.AccessLog.Mark;
 import io.raceproof.protocol.codec.Hashing;
+import java.util.stream.LongStream;
 
 /**
  * Links each new log entry to the previous access, the previous write and its trace's previous
@@ -40,9 +41,18 @@ final class AccessLinker {
     }
   }
 
-  /** Returns the index of the key's latest entry, or {@link AccessLog#NONE}. */
-  long findLatestIndex(long keyHash) {
-    return keyHeads.getHead(Hashing.mixBits(keyHash));
+  /** Returns the indexes of the key's entries, in descending order. */
+  LongStream streamKeyIndexes(long keyHash) {
+    return LongStream.iterate(
+        keyHeads.getHead(Hashing.mixBits(keyHash)),
+        index -> index != NONE,
+        index -> log.getLink(index, Link.PREVIOUS_ON_KEY));
+  }
+
+  /** Ends the lists of the entry's key and trace, so that no later entry links to them. */
+  void removeLists(long index) {
+    keyHeads.removeList(Hashing.mixBits(log.getKeyHash(index)));
+    traceHeads.removeList(getTraceListId(index));
   }
 
   long getBytes() {

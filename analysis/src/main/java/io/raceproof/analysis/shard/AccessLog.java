@@ -61,8 +61,7 @@ final class AccessLog {
   private static final int INTS_PER_ENTRY = 8;
   private static final int WRITE_FLAG = 4;
   private static final int FLAG_MASK = 15;
-  private static final int ENTRY_BYTES =
-      PackedAccesses.ENTRY_BYTES + INTS_PER_ENTRY * Integer.BYTES;
+  static final int ENTRY_BYTES = PackedAccesses.ENTRY_BYTES + INTS_PER_ENTRY * Integer.BYTES;
   private static final int MAX_FREE_CHUNK_COUNT = 96;
 
   private static final class Chunk {
@@ -201,8 +200,12 @@ final class AccessLog {
     getChunk(index).accesses.setFlag(getSlot(index), flag);
   }
 
-  void clearFlag(long index, PackedAccesses.Flag flag) {
-    getChunk(index).accesses.clearFlag(getSlot(index), flag);
+  void updateFlag(long index, PackedAccesses.Flag flag, boolean present) {
+    if (present) {
+      setFlag(index, flag);
+    } else {
+      getChunk(index).accesses.clearFlag(getSlot(index), flag);
+    }
   }
 
   void copyEntry(long index, ReorderBuffer target) {

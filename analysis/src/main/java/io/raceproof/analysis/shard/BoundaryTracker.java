@@ -8,6 +8,7 @@ import io.raceproof.protocol.witness.Anomaly;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -120,6 +121,18 @@ final class BoundaryTracker {
         if (ageMicros >= RETENTION_MICROS || held.pathChangeMicros != Long.MAX_VALUE) {
           iterator.remove();
         }
+      }
+    }
+  }
+
+  /** Releases the conflicts on {@code keyHashes}, so that they displace no earlier ones. */
+  void releaseKeys(Set<Long> keyHashes) {
+    for (Iterator<HeldConflict> iterator = heldConflicts.values().iterator();
+        iterator.hasNext(); ) {
+      HeldConflict held = iterator.next();
+      if (keyHashes.contains(held.seedRead.keyHash())) {
+        releaseConflict(held);
+        iterator.remove();
       }
     }
   }

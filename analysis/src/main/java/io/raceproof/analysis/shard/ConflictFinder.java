@@ -120,6 +120,23 @@ final class ConflictFinder {
     }
   }
 
+  /** Reports that the entry at {@code index}, which is out of order, may have missed a partner. */
+  void reportLateness(long index) {
+    if (index >= log.getFirstIndex()
+        && (log.isWrite(index)
+            || log.getLink(index, AccessLog.Link.PREVIOUS_WRITE) != AccessLog.NONE)) {
+      Participant late = partners.loadParticipant(index);
+      limitConsumer.accept(
+          new Conflict(late, late, Conflict.Relation.SAME_TRACE), PruningLimit.LATENESS);
+    }
+  }
+
+  /** Empties the pruned lists to which the entry at {@code index} belongs. */
+  void removeLists(long index) {
+    heads.removeList(getListId(index, AccessLog.Link.OLDER_ON_KEY, log.isWrite(index)));
+    heads.removeList(getListId(index, AccessLog.Link.OLDER_ON_FIELD, log.isWrite(index)));
+  }
+
   long getBytes() {
     return heads.getBytes();
   }

@@ -2,13 +2,16 @@ package io.raceproof.analysis.shard;
 
 /**
  * Maps the hash that identifies a list to the index of its newest {@link AccessLog} entry, by open
- * addressing. Nothing is deleted: a rehash omits the lists whose entries have left the log. Each
+ * addressing. Only a rehash frees the slots of lists that were removed or have left the log. Each
  * segment rehashes alone, which bounds the pause. Ids that differ only in bit 0 probe the same
  * cache line. Not thread-safe.
  */
 final class ListHeads {
   private static final int SEGMENT_BITS = 9;
   private static final int MIN_SLOT_COUNT = 4;
+
+  /** The second word of a removed list's slot. */
+  private static final long TOMBSTONE = -1;
 
   private final AccessLog log;
 
@@ -63,6 +66,14 @@ final class ListHeads {
       rehashSegment(segmentIndex);
     }
     return decodeHead(previous);
+  }
+
+  void removeList(long listId) {
+    long[] slots = segments[getSegmentIndex(listId)];
+    int offset = findOffset(slots, listId);
+    if (slots[offset + 1] != 0) {
+      slots[offset + 1] = TOMBSTONE;
+    }
   }
 
   private void rehashSegment(int segmentIndex) {

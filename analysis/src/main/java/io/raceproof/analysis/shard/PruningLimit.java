@@ -19,7 +19,10 @@ enum PruningLimit {
   WRITER_COUNT(
       "more than "
           + FleetWideKeys.MAX_SITE_COUNT
-          + " sites write the key without reading it, so their conflicts are only sampled");
+          + " sites write the key without reading it, so their conflicts are only sampled"),
+  LATENESS(
+      "an access arrived after its key was pruned, and the collector lacked the capacity to"
+          + " analyze that key again");
 
   private final String detail;
 

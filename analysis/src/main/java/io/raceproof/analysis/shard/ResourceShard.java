@@ -11,7 +11,8 @@ import java.util.List;
  * <p>Pruning needs each key's accesses in time order, but those of a slow request or a delayed
  * batch arrive behind the watermark. So there are two passes. The first follows the watermark and
  * sees all keys. The ordered pass lags by {@link ShardLimits#latenessMicros()}, and repeats the
- * analysis of the keys on which the first has met an access out of order.
+ * analysis of the keys on which the first has met an access out of order. An even later access
+ * makes its key one of the {@link LateKeys}.
  */
 public final class ResourceShard {
   /** How far pairing lags the watermark. */
@@ -30,10 +31,7 @@ public final class ResourceShard {
     setMemoryBytes(limits.memoryBytes());
   }
 
-  /**
-   * Adds an access, in any order but only once. One that is further behind the watermark than
-   * {@link ShardLimits#latenessMicros()} may meet only the accesses that pruning has kept.
-   */
+  /** Adds an access, in any order but only once. */
   public void addAccess(AccessView access) {
     firstPass.addAccess(access);
   }
@@ -46,6 +44,7 @@ public final class ResourceShard {
     firstPass.advanceTo(micros);
     // The first pass copies an access only when it has paired it.
     orderedPass.advanceTo(firstPass.getWatermarkMicros() - latenessMicros - LOOKAHEAD_MICROS);
+    orderedPass.requeueLateKeys(firstPass);
   }
 
   /** Replaces {@link ShardLimits#memoryBytes()}, from the next access on. */

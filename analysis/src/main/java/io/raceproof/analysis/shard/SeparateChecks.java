@@ -76,6 +76,10 @@ final class SeparateChecks {
     }
   }
 
+  void resetBudget() {
+    walkBudget = MAX_WALK_BUDGET;
+  }
+
   /** Returns the traces that only read the key before {@code write}, latest first. */
   List<Long> listCheckTraceIds(Participant write) {
     if (write.index() < log.getFirstIndex()) {

@@ -5,7 +5,7 @@ package io.raceproof.analysis.shard;
  *
  * @param horizonMicros the longest time between two accesses that conflict
  * @param retentionMicros how long an access is kept as a partner for accesses that arrive late
- * @param latenessMicros how far behind the watermark an access may arrive without losing a witness
+ * @param latenessMicros how long the ordered pass waits for accesses behind the watermark
  * @param memoryBytes the heap budget, past which the oldest accesses are evicted
  */
 public record ShardLimits(

@@ -12,7 +12,7 @@ import io.raceproof.protocol.witness.Anomaly;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.LongStream;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,12 +49,17 @@ final class ShardPass {
   private final ParticipantCursor cursor = new ParticipantCursor(log);
   private final HotKeyCounter hotKeys = new HotKeyCounter();
   private final ConflictFinder finder;
+  private final LateKeys lateKeys;
   private final SeparateChecks separateChecks;
   private final BoundaryTracker boundaries;
   private final WitnessSelector selector;
   private final WitnessPublisher publisher;
   private long memoryBytes;
   private long nextPairedIndex;
+
+  /** The ordered pass has yet to advance over the copies of the entries from this index on. */
+  private long advanceStartIndex;
+
   private long watermarkMicros;
   private long evictedThroughMicros;
 
@@ -80,6 +85,7 @@ final class ShardPass {
     separateChecks = new SeparateChecks(log, horizonMicros, isOrderedPass());
     finder =
         new ConflictFinder(log, horizonMicros, this::classifyConflict, selector::addPrunedConflict);
+    lateKeys = new LateKeys(log, linker, finder, pending);
   }
 
   void addAccess(AccessView access) {
@@ -91,6 +97,7 @@ final class ShardPass {
     if (pending.getBytes() > BUSY_PENDING_BYTES && micros < watermarkMicros + BUSY_STEP_MICROS) {
       return;
     }
+    advanceStartIndex = nextPairedIndex;
     watermarkMicros = Math.max(watermarkMicros, micros);
     while (pending.hasBucketBefore(watermarkMicros)) {
       appendOldestBucket();
@@ -107,6 +114,17 @@ final class ShardPass {
     }
   }
 
+  /** Makes this ordered pass repeat its {@link LateKeys} at its next advance. */
+  void requeueLateKeys(ShardPass firstPass) {
+    Set<Long> keyHashes =
+        lateKeys.requeueKeys(
+            firstPass.log, firstPass.linker, watermarkMicros, (memoryBytes - getBytes()) / 4);
+    if (!keyHashes.isEmpty()) {
+      boundaries.releaseKeys(keyHashes);
+      separateChecks.resetBudget();
+    }
+  }
+
   /** Sets the budget of this pass and its ordered pass together. */
   void setMemoryBytes(long byteCount) {
     memoryBytes = byteCount;
@@ -114,10 +132,8 @@ final class ShardPass {
 
   List<AccessRecord> listLatestReads(long keyHash) {
     Map<Long, AccessRecord> readsBySite = new LinkedHashMap<>();
-    LongStream.iterate(
-            linker.findLatestIndex(keyHash),
-            index -> index != NONE,
-            index -> log.getLink(index, Link.PREVIOUS_ON_KEY))
+    linker
+        .streamKeyIndexes(keyHash)
         .limit(MAX_RECENT_ACCESS_COUNT)
         .mapToObj(log::getAccess)
         .filter(
@@ -159,7 +175,8 @@ final class ShardPass {
     for (long index = fromIndex; index < log.getNextIndex(); index++) {
       hotKeys.countAccess(log.getKeyHash(index), log.getOperation(index).patternId);
       if (isOutOfOrder(index, log.getLink(index, Link.PREVIOUS_ON_KEY))
-          || isOutOfOrder(index, findPairedInTrace(index))) {
+          || isOutOfOrder(index, findPairedInTrace(index))
+          || (isOrderedPass() && log.hasFlag(index, Flag.OUT_OF_ORDER))) {
         markOutOfOrder(index);
       } else if (isOrderedPass() && continuesBacklog(index)) {
         log.setFlag(index, Flag.OUT_OF_ORDER);
@@ -207,6 +224,8 @@ final class ShardPass {
     if (isOrderedPass() && log.getEndMicros(index) >= watermarkMicros) {
       // The access is within its lateness, so only the memory budget released its successors.
       evictedThroughMicros = Math.max(evictedThroughMicros, log.getEndMicros(index));
+    } else if (isOrderedPass()) {
+      lateKeys.addEntry(index);
     }
   }
 
@@ -260,10 +279,15 @@ final class ShardPass {
   /** Copies a key's retained entries at its first access out of order, and then each later one. */
   private void copyIfOutOfOrder(long index, ShardPass target) {
     long previousIndex = log.getLink(index, Link.PREVIOUS_ON_KEY);
-    if (!log.hasFlag(index, Flag.OUT_OF_ORDER)
-        && (previousIndex == NONE || !log.hasMark(previousIndex, AccessLog.Mark.COPIED))) {
+    boolean keyCopied = previousIndex != NONE && log.hasMark(previousIndex, AccessLog.Mark.COPIED);
+    if (!keyCopied && !log.hasFlag(index, Flag.OUT_OF_ORDER)) {
       return;
     }
+    // Even if no newer entry precedes it there, the target may have removed its partners.
+    boolean behindTarget =
+        keyCopied
+            && previousIndex < advanceStartIndex
+            && log.endsBefore(index, target.watermarkMicros);
     // Neither this access nor any that is still within its lateness can affect older entries.
     long affectedMicros =
         Math.min(log.getEndMicros(index), target.watermarkMicros) - LOOKAHEAD_MICROS;
@@ -274,7 +298,7 @@ final class ShardPass {
           if (log.endsBefore(entry, affectedMicros)) {
             log.setFlag(entry, Flag.PARTNER_ONLY);
           }
-          log.clearFlag(entry, Flag.OUT_OF_ORDER);
+          log.updateFlag(entry, Flag.OUT_OF_ORDER, behindTarget);
           log.copyEntry(entry, target.pending);
           target.limitPendingBytes();
         });

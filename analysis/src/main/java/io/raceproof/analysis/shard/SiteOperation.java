@@ -80,7 +80,8 @@ final class SiteOperation {
   boolean trySample(long endMicros, boolean orderedPass) {
     int pass = orderedPass ? 1 : 0;
     int period = (int) (endMicros >> EXAMPLE_PERIOD_SHIFT);
-    if (period > samplePeriods[pass]) {
+    // The ordered pass returns to earlier periods whenever it receives a key's history.
+    if (orderedPass ? period != samplePeriods[pass] : period > samplePeriods[pass]) {
       samplePeriods[pass] = period;
       sampleCounts[pass] = 0;
     }

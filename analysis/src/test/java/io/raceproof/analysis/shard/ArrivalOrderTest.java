@@ -20,16 +20,21 @@ import java.util.SplittableRandom;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Accesses reach the shard up to {@link AccessHistory#LATENESS_MICROS} behind its watermark. */
+/** Accesses reach the shard behind its watermark. */
 class ArrivalOrderTest {
   private static final long KEY = 100;
   private static final long MAX_DELAY_MILLIS = AccessHistory.LATENESS_MICROS / 1000 - 500;
+
+  /** An access in flight can be this late in a complete window. */
+  private static final long MAX_IN_FLIGHT_DELAY_MILLIS = 76_000;
+
   private static final List<List<AccessType>> ENDPOINTS =
       List.of(
           List.of(AccessType.INCREMENT),
@@ -56,13 +61,63 @@ class ArrivalOrderTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void anyArrivalOrderKeepsEveryClassOfTheReference(long seed) {
+    assertKeepsEveryClass(seed, MAX_DELAY_MILLIS);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void accessesInFlightPastTheLatenessKeepEveryClassOfTheReference(long seed) {
+    assertKeepsEveryClass(seed, MAX_IN_FLIGHT_DELAY_MILLIS);
+  }
+
+  @Test
+  void keyThatIsTooHotToReorderMakesItsPatternIncomplete() {
+    Request slowPage = history.startRequest(KEY, 0);
+    slowPage.addRead(40, 5);
+    Request late = history.startRequest(KEY, 5000);
+    late.addRead(5001, 5);
+    for (long count = 0; count < LateKeys.MAX_ENTRY_COUNT; count++) {
+      history.startRequest(KEY, count / 8).addIncrement(count / 8, 5, 6);
+    }
+    Map<Long, Long> delays = Map.of(slowPage.traceId, 2000L, late.traceId, 45_000L);
+
+    history.runShardWithDelays(access -> delays.getOrDefault(access.position().traceId(), 0L));
+
+    assertThat(history.witnesses)
+        .flatMap(Witness::missingEvidence)
+        .contains(PruningLimit.LATENESS.toEvidence());
+  }
+
+  @Test
+  void lateWriteMeetsChecksThatTheOrderedPassHasRemoved() {
+    Request slow = history.startRequest(KEY, 0);
+    slow.addRead(1, 1);
+    history.startRequest(KEY, 100).addRead(101, 1);
+    history.startRequest(KEY, 300).addIncrement(301, 1, 0);
+    Request late = history.startRequest(KEY, 40_000);
+    late.addIncrement(40_001, 0, -1);
+    Request slowPage = history.startRequest(KEY + 1, 0);
+    slowPage.addRead(1, 1);
+    for (long millis = 2; millis < 3000; millis++) {
+      history.startRequest(KEY + 1, millis).addRead(millis, 1);
+    }
+    Map<Long, Long> delays =
+        Map.of(slow.traceId, 2500L, slowPage.traceId, 2500L, late.traceId, 55_000L);
+
+    history.runShardWithDelays(access -> delays.getOrDefault(access.position().traceId(), 0L));
+
+    assertThat(history.witnesses)
+        .anyMatch(witness -> witness.relatedTraceIds().contains(slow.traceId));
+  }
+
+  private void assertKeepsEveryClass(long seed, long maxDelayMillis) {
     generateRequests(history, new SplittableRandom(seed));
     AllPairsReference reference = new AllPairsReference(history.accesses);
     AccessHistory timely = new AccessHistory(256 << 20);
     timely.accesses.addAll(history.accesses);
     timely.runShardWithDelays(access -> 0);
 
-    history.runShardWithDelays(generateDelays(new SplittableRandom(~seed)));
+    history.runShardWithDelays(generateDelays(new SplittableRandom(~seed), maxDelayMillis));
 
     assertThat(reference.getClasses(timely.countedWitnesses)).isEqualTo(reference.classes);
     assertThat(reference.getClasses(history.witnesses)).isNotEmpty().containsAll(reference.classes);
@@ -248,7 +303,8 @@ class ArrivalOrderTest {
   }
 
   /** Delays single accesses, whole requests, or all accesses of some sites. */
-  private static ToLongFunction<AccessRecord> generateDelays(SplittableRandom random) {
+  private static ToLongFunction<AccessRecord> generateDelays(
+      SplittableRandom random, long limitMillis) {
     ToLongFunction<AccessRecord> getGroupId =
         List.<ToLongFunction<AccessRecord>>of(
                 access -> access.position().endMicros(),
@@ -256,7 +312,7 @@ class ArrivalOrderTest {
                 access -> access.site().siteId())
             .get(random.nextInt(3));
     int latePercent = random.nextInt(1, 101);
-    long maxDelayMillis = random.nextBoolean() ? 1500 : MAX_DELAY_MILLIS;
+    long maxDelayMillis = random.nextBoolean() ? 1500 : limitMillis;
     Map<Long, Long> delays = new HashMap<>();
     return access ->
         delays.computeIfAbsent(

@@ -10,6 +10,7 @@ import io.raceproof.collector.peer.Peers;
 import io.raceproof.protocol.batch.AccessRecord;
 import io.raceproof.protocol.batch.AccessView;
 import io.raceproof.protocol.batch.BatchId;
+import io.raceproof.protocol.batch.Seal;
 import io.raceproof.protocol.cluster.ClusterMap;
 import io.raceproof.protocol.cluster.CollectorStatus;
 import io.raceproof.protocol.cluster.WindowDefect;
@@ -65,13 +66,17 @@ public final class ShardHost {
 
     Shard(long epoch, long memoryBytes) {
       this.epoch = epoch;
+      long horizonMicros = TimeUnit.MICROSECONDS.convert(settings.horizon());
+      long timelyMicros = settings.getWindowDeadlineMicros() + Windows.LENGTH_MICROS;
+      // An access that was in flight for the longest time still needs a horizon of partners.
+      long retentionMicros =
+          Math.max(
+              settings.getRetentionMicros(),
+              horizonMicros + timelyMicros + Seal.MAX_IN_FLIGHT_MICROS);
       resources =
           new ResourceShard(
               new ShardLimits(
-                  TimeUnit.MICROSECONDS.convert(settings.horizon()),
-                  settings.getRetentionMicros(),
-                  settings.getWindowDeadlineMicros() + Windows.LENGTH_MICROS + AGENT_HOLD_MICROS,
-                  memoryBytes),
+                  horizonMicros, retentionMicros, timelyMicros + AGENT_HOLD_MICROS, memoryBytes),
               this);
     }
 

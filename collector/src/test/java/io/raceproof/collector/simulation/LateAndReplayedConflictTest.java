@@ -3,13 +3,16 @@ package io.raceproof.collector.simulation;
 import static io.raceproof.collector.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.raceproof.emitter.EventBuffer;
 import io.raceproof.protocol.clock.Label;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.ConflictSummary;
 import io.raceproof.protocol.witness.MissingEvidence;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,6 +54,25 @@ class LateAndReplayedConflictTest {
               assertThat(candidate.missingEvidence())
                   .anyMatch(evidence -> evidence.emitterId() == lateEmitter.origin.emitterId());
             });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"30, true", "50, false", "58, false"})
+  void heldAccessMeetsItsPartner(int holdSeconds, boolean complete) {
+    long startMicros = cluster.queue.getNowMicros();
+    EventBuffer.PendingCommand hold =
+        lateEmitter.session.getBuffer().beginCommand(TraceBuilder.getResource("stock:1").hashKey());
+    cluster.queue.runFor(SECOND / 10);
+    createRewrite(timelyEmitter, 1, startMicros).forEach(timelyEmitter::emitEvent);
+    List<Event> heldEvents = createRewrite(lateEmitter, 2, startMicros);
+    runUnrelatedReads(holdSeconds);
+    heldEvents.forEach(lateEmitter::emitEvent);
+    hold.end();
+    cluster.queue.runFor(20 * SECOND);
+
+    assertThat(cluster.history.candidates)
+        .filteredOn(candidate -> candidate.witness().anomaly() == Anomaly.OVERWRITTEN_READ)
+        .anyMatch(candidate -> candidate.missingEvidence().isEmpty() == complete);
   }
 
   @Test
@@ -109,15 +131,9 @@ class LateAndReplayedConflictTest {
     lateEmitter.withheldBatches = header -> true;
     long startMicros = cluster.queue.getNowMicros();
     cluster.queue.runFor(SECOND / 10);
-    emitRewrite(timelyEmitter, 1, startMicros);
-    emitRewrite(lateEmitter, 2, startMicros);
-    // Unrelated accesses make the shards evict old ones.
-    for (int tick = 0; tick < delaySeconds * 10; tick++) {
-      for (int count = 0; count < 100; count++) {
-        simulation.workload.emitRead(timelyEmitter, Bytes.EMPTY);
-      }
-      cluster.queue.runFor(SECOND / 10);
-    }
+    createRewrite(timelyEmitter, 1, startMicros).forEach(timelyEmitter::emitEvent);
+    createRewrite(lateEmitter, 2, startMicros).forEach(lateEmitter::emitEvent);
+    runUnrelatedReads(delaySeconds);
     lateEmitter.withheldBatches =
         header ->
             neighborsLost
@@ -126,18 +142,27 @@ class LateAndReplayedConflictTest {
     cluster.queue.runFor(20 * SECOND);
   }
 
-  /** Emits a whole request that reads and then writes one key, so that one batch holds it. */
-  private static void emitRewrite(SimulatedEmitter emitter, long traceId, long startMicros) {
+  /** Makes the shards evict old accesses. */
+  private void runUnrelatedReads(int seconds) {
+    for (int tick = 0; tick < seconds * 10; tick++) {
+      for (int count = 0; count < 100; count++) {
+        simulation.workload.emitRead(timelyEmitter, Bytes.EMPTY);
+      }
+      cluster.queue.runFor(SECOND / 10);
+    }
+  }
+
+  /** Returns a whole request that reads and then writes one key. */
+  private static List<Event> createRewrite(
+      SimulatedEmitter emitter, long traceId, long startMicros) {
     TraceBuilder trace = new TraceBuilder(traceId, startMicros, "POST /stock");
-    emitter.emitEvent(
+    return List.of(
         trace.createCommand(
             new TraceBuilder.Step(emitter.origin, Label.of(1), startMicros, startMicros),
             "stock:1",
-            AccessType.READ));
-    emitter.emitEvent(
+            AccessType.READ),
         trace.createCommand(
-            Workload.endStep(emitter, emitter.readMicros(), 2), "stock:1", AccessType.WRITE));
-    emitter.emitEvent(
+            Workload.endStep(emitter, emitter.readMicros(), 2), "stock:1", AccessType.WRITE),
         trace.createMessage(EventKind.ENTRY, Workload.endStep(emitter, startMicros, 0)));
   }
 }
