@@ -21,3 +21,15 @@
 - **Rejected.** Retaining those witnesses on the collectors pins the logs, and a full log refuses batches. Sharing slot time instead of replays charges a flow for the cold processes that it happened to get.
 - **Cost.** A further anomalous class of sites that had one in the last ten minutes gets a quarter of the leases in a backlog. Spare jobs take assemblies, and queue space up to 4,096 jobs.
 - **Test.** `BurstSchedulingTest`.
+
+## A share of the leases was no share of the time
+
+- **Found by** the lead, a model. On an idle machine, the same command reported 125 bugs within 300 s and 132 within 420 s, with 2,117 replays still queued.
+- **Where the time went.** The worker's log has 2,143 jobs and 7,406 slot-seconds. First anomalies held all slots for 150 s. From then on, repeated anomalies had a quarter of the leases
+  and about 60% of the time. Three harmless flows alone, with 17 to 38 s per replay, took 2,082 slot-seconds. The late bugs waited for a second or third class that takes about 1 s to refute.
+- **Fix.** `PriorityShares` divides slot time. Within a priority, the sites and endpoints that have used the least time come first.
+- **Measured** in a simulation: the real leader, 16 slots, the run's 4,251 jobs, and durations drawn from its log with three seeds. Of 135 bugs, 119 to 122 were proven within 300 s before the fix,
+  128 with the shares alone, and 131 with both changes. That does not show the deadline: one replay of each pair of sites already takes 4,000 of the 4,800 slot-seconds.
+- **Tried.** Counting time in units of 4 s gave 129 or 130.
+- **Cost.** While untested classes wait, slow anomalies are repeated less often. A flow is charged for the process starts that its replay happened to need.
+- **Test.** The last two tests of `BurstSchedulingTest`.

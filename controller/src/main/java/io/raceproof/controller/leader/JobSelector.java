@@ -16,35 +16,29 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 
 /**
  * Orders the waiting jobs. New anomalies always come first and resamples last. The priorities
- * between them share the sandboxes in fixed proportions, so that a backlog of one cannot starve
- * another. A job whose sites already have a report can only add detail to it, and gets a small
- * share. Every second lease skips the {@link Backlogs} of single keys and key patterns, whatever
- * their priority.
+ * between them have fixed {@link PriorityShares} of the slot time, so that a backlog of one cannot
+ * starve another. A job whose sites already have a report can only add detail to it, and gets a
+ * small share. Every second lease skips the {@link Backlogs} of single keys and key patterns,
+ * whatever their priority.
  *
- * <p>Within a priority, the pair of sites that has had the fewest replays comes first, then the
- * pair of endpoints that has had the fewest recently, then an untested class, then a job whose key
- * has no backlog of its own, then the lowest {@link Backlogs#getRank}, then the strongest anomaly,
- * then the job with the fewest cold services, then the oldest. In a backlog, every second lease
- * takes the class that appeared last instead.
+ * <p>Within a priority, the sites and endpoints that have used the least slot time come first, then
+ * the pair of sites that has had the fewest replays, then the pair of endpoints that has had the
+ * fewest recently, then an untested class, then a job whose key has no backlog of its own, then the
+ * lowest {@link Backlogs#getRank}, then the strongest anomaly, then the job with the fewest cold
+ * services, then the oldest. In a backlog, every second lease takes the class that appeared last
+ * instead.
  *
  * <p>While slow replays congest the slots, untested classes of the services and endpoints with the
  * lowest {@link SlotUsage.Cost} precede all costlier jobs, and small candidates precede old ones.
  * Callers hold the state's lock.
  */
 final class JobSelector {
-  private static final List<Priority> ROTATION =
-      List.of(
-          Priority.NEW_CLASS,
-          Priority.NEW_CLASS,
-          Priority.REPEATED_ANOMALY,
-          Priority.NEW_CLASS,
-          Priority.RERUN);
-
   /** Starting this many JVMs holds a slot for longer than a new bug may wait. */
   private static final int LARGE_JOB_PROCESS_COUNT = 16;
 
@@ -71,6 +65,11 @@ final class JobSelector {
   /** An untested anomaly of much replayed sites, as at a last unit, precedes any third replay. */
   private static final int MAX_NEW_ANOMALY_REPLAY_COUNT = 2;
 
+  /**
+   * Limits the slot time that counts against a job's endpoints, and against a new anomaly's sites.
+   */
+  private static final long MAX_INHERITED_MILLIS = 10_000;
+
   /** While other jobs wait, one lease in this many goes to sites that have a report. */
   static final int LEASES_PER_REPORTED_JOB = 64;
 
@@ -78,15 +77,16 @@ final class JobSelector {
   private static final Duration PREEMPTING_WAIT = Duration.ofMinutes(1);
 
   private final RecentReplays recent = new RecentReplays();
+  private final PriorityShares shares = new PriorityShares();
   private final SlotUsage usage;
   private final UntestedClasses untested;
   private final Map<Priority, Long> backlogLeaseCounts = new EnumMap<>(Priority.class);
-  private int rotationIndex;
   private int bypassCount;
   private boolean skipsBacklogs;
 
   private record RankedJob(
       Job job,
+      long usedSeconds,
       long replayCount,
       long endpointReplayCount,
       int backlogRank,
@@ -100,8 +100,9 @@ final class JobSelector {
   /** {@code slotCount} is the total of all workers. */
   record Request(String workerId, Set<String> warmServices, int slotCount, Instant now) {}
 
-  void recordVerdict(ControllerState state, Job job, Verdict verdict, Instant now) {
-    recent.addReplay(state, job, verdict, now);
+  void recordVerdict(
+      ControllerState state, Job job, Verdict verdict, Duration duration, Instant now) {
+    recent.addReplay(state, job, verdict, duration, now);
   }
 
   /**
@@ -142,6 +143,11 @@ final class JobSelector {
   private Optional<Job> selectWaitingJob(
       ControllerState state, LeaseTable leases, Request request, boolean congested) {
     Set<Long> leasedJobIds = leases.listLeasedJobIds();
+    shares.chargeLeases(
+        leasedJobIds.stream()
+            .filter(id -> state.getJobs().findJob(id).isPresent())
+            .collect(Collectors.toSet()),
+        request.now());
     int slotCount = request.slotCount();
     boolean admitsLargeJob =
         leasedJobIds.stream()
@@ -174,10 +180,11 @@ final class JobSelector {
             .stream().collect(Collectors.groupingBy(job -> getEffectivePriority(state, job)));
     LongUnaryOperator endpointReplayCounts =
         id -> (long) runningCountsByEndpointPair.getOrDefault(id, 0) + recent.countReplays(id);
-    Priority priority = selectPriority(waiting.keySet());
+    Priority priority = shares.selectPriority(waiting.keySet());
     List<Job> eligible = waiting.getOrDefault(priority, List.of());
     Comparator<RankedJob> order =
-        Comparator.comparingLong(RankedJob::replayCount)
+        Comparator.comparingLong(RankedJob::usedSeconds)
+            .thenComparingLong(RankedJob::replayCount)
             .thenComparingLong(RankedJob::endpointReplayCount)
             .thenComparing(ranked -> ranked.job().priority())
             .thenComparing(
@@ -193,25 +200,42 @@ final class JobSelector {
         && backlogLeaseCounts.merge(priority, 1L, Long::sum) % 2 == 1) {
       order = Comparator.comparing(this::computeAppearanceTime).reversed().thenComparing(order);
     }
-    return eligible.stream()
-        .map(
-            job ->
-                new RankedJob(
-                    job,
-                    runningCounts.getOrDefault(RecentReplays.SitePair.of(job), 0)
-                        + countReplays(state, job),
-                    endpointReplayCounts.applyAsLong(RecentReplays.getEndpointPairId(state, job)),
-                    backlogs.getRank(job.witness()),
-                    job.services().stream()
-                        .filter(service -> !request.warmServices().contains(service))
-                        .count()))
-        .min(order)
-        .map(RankedJob::job);
+    Optional<Job> selected =
+        eligible.stream()
+            .map(
+                job ->
+                    new RankedJob(
+                        job,
+                        countUsedSeconds(state, job),
+                        runningCounts.getOrDefault(RecentReplays.SitePair.of(job), 0)
+                            + countReplays(state, job),
+                        endpointReplayCounts.applyAsLong(
+                            RecentReplays.getEndpointPairId(state, job)),
+                        backlogs.getRank(job.witness()),
+                        job.services().stream()
+                            .filter(service -> !request.warmServices().contains(service))
+                            .count()))
+            .min(order)
+            .map(RankedJob::job);
+    selected.ifPresent(job -> shares.recordLease(job.id(), priority, request.now()));
+    return selected;
+  }
+
+  /** Returns the recent slot time of the sites of {@code job}, plus that of its endpoints. */
+  private long countUsedSeconds(ControllerState state, Job job) {
+    long siteMillis = recent.getSlotMillis(RecentReplays.SitePair.of(job));
+    long endpointMillis = recent.getSlotMillis(RecentReplays.getEndpointPairId(state, job));
+    return TimeUnit.MILLISECONDS.toSeconds(
+        (job.priority() == Priority.NEW_ANOMALY
+                ? Math.min(siteMillis, MAX_INHERITED_MILLIS)
+                : siteMillis)
+            + Math.min(endpointMillis, MAX_INHERITED_MILLIS));
   }
 
   /**
-   * Returns the time of the class's first offer, backdated for each replay of its endpoints. Within
-   * one burst, the newest class is then one of endpoints that have had no replay.
+   * Returns the time of the class's first offer, backdated for each replay of its endpoints, or for
+   * each second that they took. Within one burst, the newest class is then one of endpoints that
+   * have had no replay.
    */
   private Instant computeAppearanceTime(RankedJob ranked) {
     return untested
@@ -220,7 +244,9 @@ final class JobSelector {
             BACKDATING_PER_REPLAY.multipliedBy(
                 Math.min(
                     MAX_BACKDATED_REPLAY_COUNT,
-                    ranked.replayCount() + ranked.endpointReplayCount())));
+                    Math.max(
+                        ranked.usedSeconds(),
+                        ranked.replayCount() + ranked.endpointReplayCount()))));
   }
 
   /** Alternates between all {@code jobs} and those outside {@code backlogs}, if both kinds wait. */
@@ -301,19 +327,5 @@ final class JobSelector {
 
   private static boolean isLarge(Job job) {
     return job.processCount() >= LARGE_JOB_PROCESS_COUNT;
-  }
-
-  private Priority selectPriority(Set<Priority> available) {
-    if (available.contains(Priority.NEW_ANOMALY)) {
-      return Priority.NEW_ANOMALY;
-    }
-    for (int attempt = 0; attempt < ROTATION.size(); attempt++) {
-      Priority priority = ROTATION.get(rotationIndex);
-      rotationIndex = (rotationIndex + 1) % ROTATION.size();
-      if (available.contains(priority)) {
-        return priority;
-      }
-    }
-    return Priority.RESAMPLE;
   }
 }

@@ -151,7 +151,8 @@ final class LeaseService implements ReplayQueue {
 
   private void recordVerdict(ControllerState state, Job job, String workerId, Verdict verdict) {
     Instant now = access.getTime();
-    selector.recordVerdict(state, job, verdict, now);
+    Instant startedAt = findLeaseId(job, workerId).map(SlotUsage.LeaseId::startedAt).orElse(now);
+    selector.recordVerdict(state, job, verdict, Duration.between(startedAt, now), now);
     findLeaseId(job, workerId)
         .ifPresent(
             lease ->

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Relates a job to the recent replays of other signatures of the same code. It only orders jobs, so
@@ -49,16 +50,26 @@ final class RecentReplays {
     }
   }
 
-  private record Replay(Job job, long endpointPairId, int weight, Instant completedAt) {}
+  private record Usage(int replayCount, long slotMillis) {
+    static final Usage NONE = new Usage(0, 0);
+
+    /** Returns null for an empty sum, which removes it from a map. */
+    @Nullable Usage addUsage(Usage other) {
+      Usage sum = new Usage(replayCount + other.replayCount, slotMillis + other.slotMillis);
+      return sum.equals(NONE) ? null : sum;
+    }
+  }
+
+  private record Replay(Job job, long endpointPairId, Usage usage, Instant completedAt) {}
 
   private final Deque<Replay> replays = new ArrayDeque<>();
-  private final Map<Long, Integer> countsByEndpointPair = new HashMap<>();
-  private final Map<SitePair, Integer> countsBySitePair = new HashMap<>();
+  private final Map<Long, Usage> usageByEndpointPair = new HashMap<>();
+  private final Map<SitePair, Usage> usageBySitePair = new HashMap<>();
   private final Map<SiteAnomaly, Job> lastNewAnomalies = new HashMap<>();
   private final Map<SiteClass, Job> lastJobs = new HashMap<>();
   private final Map<SitePair, Job> lastProvenJobs = new HashMap<>();
 
-  void addReplay(ControllerState state, Job job, Verdict verdict, Instant now) {
+  void addReplay(ControllerState state, Job job, Verdict verdict, Duration duration, Instant now) {
     if (verdict instanceof Verdict.Ordered) {
       return;
     }
@@ -66,11 +77,10 @@ final class RecentReplays {
         new Replay(
             job,
             getEndpointPairId(state, job),
-            verdict instanceof Verdict.Confirmed ? PROOF_WEIGHT : 1,
+            new Usage(verdict instanceof Verdict.Confirmed ? PROOF_WEIGHT : 1, duration.toMillis()),
             now);
     replays.add(replay);
-    countsByEndpointPair.merge(replay.endpointPairId, replay.weight, Integer::sum);
-    countsBySitePair.merge(SitePair.of(job), replay.weight, Integer::sum);
+    addUsage(replay, replay.usage);
     lastJobs.put(SiteClass.of(job), job);
     boolean inconclusiveFirstReplay =
         verdict instanceof Verdict.Inconclusive && countReplays(SitePair.of(job)) == 1;
@@ -85,12 +95,7 @@ final class RecentReplays {
   void expireReplays(Instant now) {
     while (!replays.isEmpty() && replays.element().completedAt.plus(RETENTION).isBefore(now)) {
       Replay replay = replays.remove();
-      countsByEndpointPair.computeIfPresent(
-          replay.endpointPairId,
-          (id, count) -> count == replay.weight ? null : count - replay.weight);
-      countsBySitePair.computeIfPresent(
-          SitePair.of(replay.job),
-          (sites, count) -> count == replay.weight ? null : count - replay.weight);
+      addUsage(replay, new Usage(-replay.usage.replayCount, -replay.usage.slotMillis));
       lastNewAnomalies.remove(SiteAnomaly.of(replay.job), replay.job);
       lastJobs.remove(SiteClass.of(replay.job), replay.job);
       lastProvenJobs.remove(SitePair.of(replay.job), replay.job);
@@ -98,11 +103,24 @@ final class RecentReplays {
   }
 
   int countReplays(long endpointPairId) {
-    return countsByEndpointPair.getOrDefault(endpointPairId, 0);
+    return usageByEndpointPair.getOrDefault(endpointPairId, Usage.NONE).replayCount;
   }
 
   int countReplays(SitePair sites) {
-    return countsBySitePair.getOrDefault(sites, 0);
+    return usageBySitePair.getOrDefault(sites, Usage.NONE).replayCount;
+  }
+
+  long getSlotMillis(long endpointPairId) {
+    return usageByEndpointPair.getOrDefault(endpointPairId, Usage.NONE).slotMillis;
+  }
+
+  long getSlotMillis(SitePair sites) {
+    return usageBySitePair.getOrDefault(sites, Usage.NONE).slotMillis;
+  }
+
+  private void addUsage(Replay replay, Usage usage) {
+    usageByEndpointPair.merge(replay.endpointPairId, usage, Usage::addUsage);
+    usageBySitePair.merge(SitePair.of(replay.job), usage, Usage::addUsage);
   }
 
   /**

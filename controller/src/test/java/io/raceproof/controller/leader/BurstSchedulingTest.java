@@ -10,6 +10,7 @@ import io.raceproof.protocol.witness.Witness;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToIntFunction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -150,6 +151,51 @@ class BurstSchedulingTest {
     }
 
     assertThat(refuteJobs(1)).containsExactly(untested);
+  }
+
+  @Test
+  void slowRepeatedAnomaliesGetAQuarterOfTheSlotTime() throws IOException {
+    for (int flow = 1; flow <= 100; flow++) {
+      submitClass(1, 1, flow, Anomaly.SHARED_CHECK);
+      submitClass(1 + flow, 1 + flow, 1, Anomaly.NONE);
+    }
+    refuteJobs(1);
+
+    List<Witness> replayed =
+        refuteTimedJobs(84, witness -> witness.anomaly() == Anomaly.NONE ? 1 : 9);
+
+    assertThat(replayed).filteredOn(witness -> witness.anomaly() != Anomaly.NONE).hasSize(3);
+  }
+
+  @Test
+  void classesOfFastSitesPrecedeTheSecondReplayOfSlowOnes() throws IOException {
+    for (int classId = 1; classId <= 4; classId++) {
+      for (int flow = 1; flow <= 5; flow++) {
+        submitClass(flow, flow, classId, Anomaly.NONE);
+      }
+    }
+
+    List<Witness> replayed =
+        refuteTimedJobs(8, witness -> witness.signature().patternId() == 5 ? 1 : 9);
+
+    assertThat(replayed).filteredOn(witness -> witness.signature().patternId() == 5).hasSize(4);
+  }
+
+  /** Each replay takes {@code getSeconds} of its witness. */
+  private List<Witness> refuteTimedJobs(int jobCount, ToIntFunction<Witness> getSeconds)
+      throws IOException {
+    List<Witness> witnesses = new ArrayList<>();
+    while (witnesses.size() < jobCount) {
+      ReplayJob job = leader.leaseJob();
+      Witness witness = job.decodeCandidate().witness();
+      for (int second = 0; second < getSeconds.applyAsInt(witness); second++) {
+        leader.reportWorker(TestLeader.WORKER, 1);
+        leader.advanceSeconds(1);
+      }
+      leader.completeJob(job, Samples.REFUTED);
+      witnesses.add(witness);
+    }
+    return witnesses;
   }
 
   private Witness submitClassWithSpare() throws IOException {
