@@ -40,6 +40,8 @@ def restore_after_promotion(cluster, control, restores_all):
         return any(status["leader"] for status in list_statuses())
     if wait_until(has_leader, 125, 1):
         cluster.await_ready(*cluster.controllers, timeout_seconds=30)
+        if not wait_until(lambda: any(status["leader"] and len(status["voters"]) == 4 for status in list_statuses()), 60, 1):
+            cluster.add_violation("c4 has no vote after the restore")
         return cluster.verify_reports("after the restore")
     cluster.add_violation(f"no leader 125 s after all controllers started: {[(status['id'], status['recovered'], status['term']) for status in list_statuses()]}")
     for name in cluster.controllers:
@@ -192,3 +194,25 @@ def run_reopened_stays_low(cluster, control):
     cluster.run_command("export", cluster.find_finding("account")["id"], "--output", "report.bundle")
     if cluster.run_command("replay", "report.bundle", "--config", cluster.configuration).returncode != 1:
         cluster.add_violation("the bundle of the raised report does not reproduce")
+
+
+@register_case
+def run_demoted_controller(cluster, control):
+    """Keeps a removed controller as a collector, then pauses the leader for 4 s. Control: the removed node stays stopped."""
+    cluster.start_standard(5)
+    while cluster.find_leader() == "c1":
+        restart_node(cluster, "c1")
+    cluster.stop_node("c1")
+    require(cluster.run_command("nodes", "remove", "c1").returncode == 0, "remove failed")
+    cluster.controllers.remove("c1")
+    if not control:
+        cluster.roles["c1"] = "collector"
+        cluster.start_node("c1")
+    require(cluster.await_ready(*cluster.list_running()), "the nodes are not ready")
+    former_leader = cluster.find_leader()
+    cluster.nodes[former_leader].send_signal(signal.SIGSTOP)
+    time.sleep(4)
+    cluster.nodes[former_leader].send_signal(signal.SIGCONT)
+    time.sleep(15)
+    if not wait_until(lambda: cluster.list_findings([former_leader]) is not None and cluster.is_ready(former_leader), 60, 2):
+        cluster.add_violation(f"the former leader {former_leader} does not answer")

@@ -123,19 +123,40 @@ public final class RaftNode implements Consensus, Closeable {
 
   /** Returns why this node cannot count toward a majority, apart from its recovery. */
   public Optional<String> findVotingProblem() {
-    return findDiskProblem().or(this::findForeignGroup);
+    return findDiskProblem()
+        .or(this::findForeignGroup)
+        .or(
+            () ->
+                isRestoredWithoutVote()
+                    ? Optional.of("its log predates its promotion")
+                    : Optional.empty());
+  }
+
+  /**
+   * Whether this node lists itself as a voter, but its log is a backup from before its promotion.
+   * The log of a removed voter still names it, because the removal needs it stopped.
+   */
+  public boolean isRestoredWithoutVote() {
+    List<String> storedIds = listStoredVoterIds();
+    return settings.isVoter()
+        && !storedIds.isEmpty()
+        && !storedIds.contains(settings.nodeId())
+        && findForeignGroup().isEmpty();
   }
 
   public Optional<String> findDiskProblem() {
     return diskMonitor.findReadinessProblem();
   }
 
-  private Optional<String> findForeignGroup() {
+  private List<String> listStoredVoterIds() {
     Replica current = replica;
-    List<String> storedIds =
-        current.hasFailed()
-            ? List.of()
-            : current.getStatus().voters().stream().map(Voter::id).toList();
+    return current.hasFailed()
+        ? List.of()
+        : current.getStatus().voters().stream().map(Voter::id).toList();
+  }
+
+  private Optional<String> findForeignGroup() {
+    List<String> storedIds = listStoredVoterIds();
     return storedIds.isEmpty()
             || storedIds.contains(settings.nodeId())
             || settings.voters().stream().map(Voter::id).anyMatch(storedIds::contains)

@@ -4,6 +4,7 @@ import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.raceproof.collector.Collector;
 import io.raceproof.controller.Controller;
+import io.raceproof.controller.raft.NoLeaderException;
 import io.raceproof.controller.raft.PeerMethod;
 import io.raceproof.protocol.cluster.ExampleHolder;
 import io.raceproof.protocol.cluster.FindingStore;
@@ -151,6 +152,10 @@ final class NodeRoutes {
 
   private void handleControlRequest(Context context) throws IOException {
     ControlMethod method = ControlMethod.parseName(context.pathParam("method"));
+    if (backend.controller() == null) {
+      // The caller may list a former controller, and must go on to the next one.
+      throw new NoLeaderException("a listed node does not have the controller role");
+    }
     Object service = backend.requireController().getService(method.method().getDeclaringClass());
     // The caller may lack the catalog. If this node does, the caller must still redact with its
     // own.

@@ -9,6 +9,7 @@ import io.raceproof.controller.Controller;
 import io.raceproof.controller.raft.Voter;
 import io.raceproof.protocol.cluster.CandidateSink;
 import io.raceproof.protocol.cluster.CollectorRegistry;
+import io.raceproof.protocol.cluster.ControllerGroup;
 import io.raceproof.protocol.cluster.FindingStore;
 import io.raceproof.protocol.cluster.Member;
 import io.raceproof.protocol.cluster.NodeRegistry;
@@ -60,6 +61,7 @@ public final class Node implements AutoCloseable {
   private static final Duration READER_REPORT_INTERVAL = Duration.ofSeconds(1);
   private static final Duration EXAMPLE_REPAIR_INTERVAL = Duration.ofMillis(500);
   private static final Duration DISCOVERY_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration VOTE_RESTORATION_INTERVAL = Duration.ofSeconds(1);
 
   private final NodeOptions options;
   private final ConfigurationSource configuration;
@@ -130,6 +132,13 @@ public final class Node implements AutoCloseable {
     components.push(
         PeriodicTask.start(
             "controller-discovery", DISCOVERY_INTERVAL, control::refreshControllers));
+    if (controller != null) {
+      components.push(
+          PeriodicTask.start(
+              "vote-restoration",
+              VOTE_RESTORATION_INTERVAL,
+              () -> restoreVote(controller, control)));
+    }
     components.push(
         PeriodicTask.start("configuration-reload", RELOAD_INTERVAL, this::reloadConfiguration));
     LOG.info("Node {} with roles {} listens on {}", member.id(), member.roles(), member.apiUrl());
@@ -157,6 +166,16 @@ public final class Node implements AutoCloseable {
             configuration::getConfiguration);
     components.push(controller);
     return controller;
+  }
+
+  private void restoreVote(Controller controller, ControlClient control) throws IOException {
+    Member member = options.member();
+    ControllerGroup group = control.createProxy(ControllerGroup.class, Duration.ZERO);
+    if (controller.getRaftNode().isRestoredWithoutVote()
+        && !group.listControllerIds().contains(member.id())) {
+      group.addController(member.id(), member.apiUrl());
+      LOG.info("{} is a voter again after a restore from before its promotion", member.id());
+    }
   }
 
   private void startWebhook(Controller controller, ControlClient control) {

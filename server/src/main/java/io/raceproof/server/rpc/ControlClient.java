@@ -57,18 +57,36 @@ public final class ControlClient {
 
   /** Learns of controllers that were added or removed since this node started. */
   public void refreshControllers() throws IOException {
-    byte[] reply =
-        client.sendRequest(
-            listUrls().get(0), PeerMethod.GET_VOTER_STATUS, new byte[0], Duration.ofSeconds(2));
-    VoterStatus status = Json.decodeValue(reply, VoterStatus.class);
-    List<String> voterUrls = status.voters().stream().map(Voter::address).toList();
-    synchronized (this) {
-      voterUrls.stream()
-          .filter(url -> !controllerUrls.contains(url))
-          .forEach(controllerUrls::addLast);
-      if (status.leader()) {
-        controllerUrls.retainAll(voterUrls);
+    List<String> urls = listUrls();
+    List<String> failures = new ArrayList<>();
+    for (String url : urls) {
+      try {
+        byte[] reply =
+            client.sendRequest(
+                url, PeerMethod.GET_VOTER_STATUS, new byte[0], Duration.ofSeconds(2));
+        VoterStatus status = Json.decodeValue(reply, VoterStatus.class);
+        applyStatus(status);
+        if (status.leader()) {
+          return;
+        }
+      } catch (InterruptedIOException e) {
+        throw e;
+      } catch (IOException e) {
+        failures.add(e.getMessage());
       }
+    }
+    if (failures.size() == urls.size()) {
+      throw new IOException(String.join("; ", failures));
+    }
+  }
+
+  private synchronized void applyStatus(VoterStatus status) {
+    List<String> voterUrls = status.voters().stream().map(Voter::address).toList();
+    voterUrls.stream()
+        .filter(url -> !controllerUrls.contains(url))
+        .forEach(controllerUrls::addLast);
+    if (status.leader()) {
+      controllerUrls.retainAll(voterUrls);
     }
   }
 
