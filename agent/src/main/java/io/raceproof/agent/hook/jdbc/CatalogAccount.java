@@ -148,6 +148,11 @@ final class CatalogAccount implements CatalogConnector {
   }
 
   @Override
+  public boolean isMetered() {
+    return limits.countsLogins() || limits.hourlyQueryQuota() > 0;
+  }
+
+  @Override
   public void releaseConnection(Connection connection) {
     if (limits.countsLogins() && limits.hasSpareSlots() && !isSuspended()) {
       idleConnection = connection;

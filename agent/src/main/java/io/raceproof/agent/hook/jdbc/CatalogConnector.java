@@ -15,6 +15,11 @@ interface CatalogConnector {
   /** Permits one more schema's read on the acquired connection, which includes the first. */
   default void reserveRead() throws LoginDeferredException {}
 
+  /** Whether the server counts the account's queries or logins. */
+  default boolean isMetered() {
+    return false;
+  }
+
   default void releaseConnection(Connection connection) throws SQLException {
     connection.close();
   }

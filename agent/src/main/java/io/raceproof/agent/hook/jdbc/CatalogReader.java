@@ -54,6 +54,10 @@ final class CatalogReader {
     deferredMonitors.clear();
   }
 
+  boolean isMetered() {
+    return connector.isMetered();
+  }
+
   /** Returns a read of {@code monitor}'s schema that starts after this call. */
   synchronized Read scheduleRead(ConstraintMonitor monitor) {
     pendingMonitors.add(monitor);

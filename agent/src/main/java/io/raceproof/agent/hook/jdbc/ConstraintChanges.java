@@ -1,5 +1,6 @@
 package io.raceproof.agent.hook.jdbc;
 
+import java.util.function.Predicate;
 import io.raceproof.agent.context.Command;
 import io.raceproof.agent.context.Tracer;
 import io.raceproof.protocol.codec.Bytes;
@@ -25,8 +26,8 @@ final class ConstraintChanges {
 
   private final Map<String, Long> changeNanosByTable = new HashMap<>();
 
-  /** Notes the tables of {@code previous} which differ in {@code current}. */
-  void addChanges(SchemaConstraints previous, SchemaConstraints current) {
+  /** Notes the {@code selected} tables of {@code previous} which differ in {@code current}. */
+  void addChanges(SchemaConstraints previous, SchemaConstraints current, Predicate<String> selected) {
     long nowNanos = System.nanoTime();
     changeNanosByTable
         .keySet()
@@ -35,19 +36,24 @@ final class ConstraintChanges {
                 !table.equals(SchemaConstraints.ANY_TABLE)
                     && !current.byTable().containsKey(table));
     previous.byTable().entrySet().stream()
+        .filter(table -> selected.test(table.getKey()))
         .filter(table -> !table.getValue().equals(current.byTable().get(table.getKey())))
         .flatMap(table -> Stream.of(table.getKey(), SchemaConstraints.ANY_TABLE))
         .forEach(table -> changeNanosByTable.put(table, nowNanos));
   }
 
-  /** Emits an event for each change, and then one for the read that began at {@code startNanos}. */
-  void announceRead(String schemaId, long startNanos) {
+  /** Emits an event for each change. */
+  void emitChanges() {
     changeNanosByTable.keySet().stream()
         .collect(
             Collectors.groupingBy(
                 changeNanosByTable::get,
                 Collectors.mapping(SchemaConstraints::getChangeKey, Collectors.toList())))
         .forEach((nanos, keys) -> Tracer.runJob(JOB_NAME, () -> emitCommand(nanos, keys)));
+  }
+
+  /** Emits the completion of the read that began at {@code startNanos}, which follows its changes. */
+  static void announceRead(String schemaId, long startNanos) {
     Tracer.runJob(
         JOB_NAME,
         () -> emitCommand(startNanos, List.of(SchemaConstraints.getCompletionKey(schemaId))));

@@ -1,5 +1,7 @@
 package io.raceproof.agent.hook.jdbc;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.sql.CatalogThread;
 import io.raceproof.emitter.Emitter;
@@ -33,6 +35,7 @@ final class ConstraintMonitor {
   private static final int MAX_IDLE_INTERVAL_COUNT = 60;
   private static final long BACKOFF_STEP_MILLIS = 50;
   private static final long CHECK_SPACING_MILLIS = 1000;
+  private static final long TRAILING_DELAY_MILLIS = 1250;
   private static final int CHECK_BURST_COUNT = 10;
 
   private static final Map<Schema, ConstraintMonitor> MONITORS = new ConcurrentHashMap<>();
@@ -40,12 +43,18 @@ final class ConstraintMonitor {
   private final Schema schema;
   private final String schemaId;
   private final AtomicBoolean refreshRequested = new AtomicBoolean();
+  private final AtomicBoolean trailingReadScheduled = new AtomicBoolean();
+
+  /** The tables of the writes since the last read's start that started no check. */
+  private final Set<String> uncheckedTables = ConcurrentHashMap.newKeySet();
+
   private final CatalogReader reader;
   private final ConstraintChanges changes = new ConstraintChanges();
 
   // CatalogThread holds its tasks weakly.
   private final Runnable periodicTask = this::refreshPeriodically;
   private final Runnable requestedTask = this::refreshOnRequest;
+  private final Runnable trailingTask = this::refreshAfterBurst;
 
   private volatile SchemaConstraints constraints = SchemaConstraints.UNKNOWN;
   private volatile SchemaNames names = SchemaNames.UNKNOWN;
@@ -62,6 +71,7 @@ final class ConstraintMonitor {
   private volatile boolean announcesReads;
   private volatile boolean budgetExhausted;
   private volatile long nextRefreshMillis;
+  private volatile long trailingReadMillis;
 
   /** The result of the last successful read. Only {@link CatalogThread} uses it. */
   private SchemaConstraints lastRead = SchemaConstraints.UNKNOWN;
@@ -108,8 +118,9 @@ final class ConstraintMonitor {
         .findAny();
   }
 
-  String getSchemaId() {
-    return schemaId;
+  /** Returns an empty id unless a report must wait for the completion of the deferred read. */
+  String getAnnouncedSchemaId() {
+    return throttled ? schemaId : "";
   }
 
   SchemaConstraints getConstraints() {
@@ -120,16 +131,40 @@ final class ConstraintMonitor {
   }
 
   /** Has the constraints read again if the budget allows, since another process may change them. */
-  void noteWrite() {
-    if (System.currentTimeMillis() >= nextCheckMillis) {
-      startCheck();
+  void noteWrite(String table) {
+    long nowMillis = System.currentTimeMillis();
+    if ((nowMillis >= nextCheckMillis && tryStartCheck())
+        || throttled
+        || reader.isMetered()
+        || !constraints.byTable().containsKey(table)) {
+      return;
+    }
+    uncheckedTables.add(table);
+    if (trailingReadScheduled.compareAndSet(false, true)) {
+      trailingReadMillis = nowMillis + TRAILING_DELAY_MILLIS;
+      CatalogThread.scheduleTask(trailingTask, TRAILING_DELAY_MILLIS);
     }
   }
 
-  private synchronized void startCheck() {
+  /** Continued writes start a check themselves, so only the end of a burst needs a read. */
+  private void refreshAfterBurst() {
+    long nowMillis = System.currentTimeMillis();
+    long delayMillis = nextCheckMillis - CHECK_SPACING_MILLIS + TRAILING_DELAY_MILLIS - nowMillis;
+    if (!throttled && delayMillis > 0) {
+      trailingReadMillis = nowMillis + delayMillis;
+      CatalogThread.scheduleTask(trailingTask, delayMillis);
+      return;
+    }
+    trailingReadScheduled.set(false);
+    if (!throttled && !uncheckedTables.isEmpty()) {
+      scheduleRead();
+    }
+  }
+
+  private synchronized boolean tryStartCheck() {
     long nowMillis = System.currentTimeMillis();
     if (nowMillis < nextCheckMillis || !latestCheck.isDone()) {
-      return;
+      return false;
     }
     long intervalMillis = REFRESH_INTERVAL.toMillis();
     budgetMillis =
@@ -145,6 +180,7 @@ final class ConstraintMonitor {
       awaitedCheck = latestCheck;
     }
     nextCheckMillis = Math.max(nowMillis + CHECK_SPACING_MILLIS, budgetMillis);
+    return true;
   }
 
   /**
@@ -167,14 +203,18 @@ final class ConstraintMonitor {
   }
 
   /**
-   * Returns the time of the next periodic read if writes no longer cause one, or else null. While
+   * Returns the time of the next read if recent writes started none, or else null. While
    * the query budget is exhausted, that time is a quota period later, and no report waits for it.
    */
   @Nullable Instant findDeferredRead() {
     if (budgetExhausted) {
       return Instant.ofEpochMilli(nextRefreshMillis).plus(QUOTA_PERIOD);
     }
-    return throttled ? Instant.ofEpochMilli(nextRefreshMillis) : null;
+    if (throttled) {
+      return Instant.ofEpochMilli(nextRefreshMillis);
+    }
+    // A later check postpones the trailing read, but covers the earlier writes itself.
+    return System.currentTimeMillis() < trailingReadMillis + CHECK_SPACING_MILLIS ? Instant.ofEpochMilli(trailingReadMillis) : null;
   }
 
   /** As {@link #awaitConstraints}, for the names of a schema that may have no monitor. */
@@ -229,12 +269,15 @@ final class ConstraintMonitor {
   void readConstraints(Connection connection) {
     try {
       long startNanos = System.nanoTime();
+      Set<String> checkedTables = new HashSet<>(uncheckedTables);
+      uncheckedTables.removeAll(checkedTables);
       names = readNames(connection);
       links = readLinks(connection);
       constraints = ConstraintReader.readConstraints(connection, schema.identity, schema.name);
+      changes.addChanges(lastRead, constraints, table -> announcesReads || checkedTables.contains(table));
+      changes.emitChanges();
       if (announcesReads) {
-        changes.addChanges(lastRead, constraints);
-        changes.announceRead(schemaId, startNanos);
+        ConstraintChanges.announceRead(schemaId, startNanos);
       }
       lastRead = constraints;
       budgetExhausted = false;

@@ -307,7 +307,7 @@ final class Session {
     }
     monitors.forEach(
         (table, monitor) -> {
-          monitor.noteWrite();
+          monitor.noteWrite(table);
           if (!monitor.getConstraints().byTable().containsKey(table) && !table.isEmpty()) {
             monitor.requestRefresh();
           }

@@ -43,7 +43,7 @@ record WrittenTables(
       Instant deferredRead = table.getValue().findDeferredRead();
       if (deferredRead != null && (nextRead == null || deferredRead.isAfter(nextRead))) {
         nextRead = deferredRead;
-        schemaId = table.getValue().getSchemaId();
+        schemaId = table.getValue().getAnnouncedSchemaId();
       }
       byTable.computeIfAbsent(table.getKey(), schema.byTable()::get);
     }

@@ -56,7 +56,7 @@ public record SchemaConstraints(String digest, Map<String, List<String>> byTable
 
   /**
    * Marks these constraints as possibly outdated, until the agent reads the schema {@code schemaId}
-   * at {@code dueAt}.
+   * at {@code dueAt}. The id is empty if that read announces only changes.
    */
   public SchemaConstraints withNextRead(Instant dueAt, String schemaId) {
     return withEntry(NEXT_READ, List.of(Long.toString(dueAt.toEpochMilli()), schemaId));
@@ -76,6 +76,7 @@ public record SchemaConstraints(String digest, Map<String, List<String>> byTable
   public Optional<Resource> findCompletionKey() {
     return byTable.getOrDefault(NEXT_READ, List.of()).stream()
         .skip(1)
+        .filter(schemaId -> !schemaId.isEmpty())
         .findFirst()
         .map(SchemaConstraints::getCompletionKey);
   }
