@@ -1,5 +1,6 @@
 package io.raceproof.oracle.harm;
 
+import java.util.stream.Stream;
 import io.raceproof.oracle.anomaly.Acceptance;
 import io.raceproof.oracle.anomaly.Comparison;
 import io.raceproof.oracle.anomaly.Edge;
@@ -281,6 +282,10 @@ public record Effects(Comparison comparison) {
             .collect(Collectors.toSet());
     return calls.stream().allMatch(call -> call.step().execution() == RunStep.Execution.RECORDED)
         && (replies.size() > 1 || calls.get(0).collectArgumentWords().containsAll(receiptWords));
+  }
+
+  static Stream<OutsideCall> streamAccepted(Observation run) {
+    return OutsideCall.selectAccepted(run.getCalls()).stream().filter(call -> call.effect() != null);
   }
 
   static boolean haveSameRoute(OutsideCall call, OutsideCall other) {

@@ -1,5 +1,6 @@
 package io.raceproof.oracle.harm;
 
+import io.raceproof.protocol.finding.Harm;
 import io.raceproof.oracle.Judgment;
 import io.raceproof.oracle.anomaly.Acceptance;
 import io.raceproof.oracle.anomaly.Comparison;
@@ -18,6 +19,22 @@ import java.util.Optional;
 public record ToleratedRaces(Comparison comparison, Violation violation) {
   /** {@code consequential} is whether an experiment has shown that the violation matters. */
   public Optional<Judgment.Undecided> findDoubt(boolean consequential) {
+    return findTolerantDesign(consequential).or(this::findAtomicOutcome);
+  }
+
+  /** An issue order makes one serial order the only right outcome, however atomic the steps are. */
+  private Optional<Judgment.Undecided> findAtomicOutcome() {
+    if (violation.cells().isEmpty() || violation.kind().getHarm() == Harm.ORDER_VIOLATION) {
+      return Optional.empty();
+    }
+    boolean stored = violation.cells().stream().allMatch(Cell::isState);
+    return Optional.of("that request loses an atomic claim, and its answer shows the fallback")
+        .filter(objection -> new ClaimFallbacks(comparison).explainOutcome())
+        .or(() -> Optional.of("each call's arguments come from values that were current").filter(objection -> !stored && new CurrentArguments(comparison).explainEffects()))
+        .map(objection -> violation.withDoubt(objection, stored ? Remedies.declareCell(comparison, violation.cells().get(0)) : Remedies.declareInvariant(comparison)).doubt());
+  }
+
+  private Optional<Judgment.Undecided> findTolerantDesign(boolean consequential) {
     if (violation.cells().isEmpty() || !violation.cells().stream().allMatch(Cell::isState)) {
       return findCooldownWithEffects().or(this::findRollbackWithEffects);
     }
