@@ -7,4 +7,4 @@
   `ClaimFallbacks` doubts a run that equals the winners' own run, plus what one request did differently after a lost claim that its answer shows.
 - **Still reported.** A sequence number that is read after its increment, a decision on such a reread, an effect before the claim, and a fallback effect of a repeated request. So is correct code that reformats the quoted balance.
 - **Cost.** A bug in a fallback, such as a wrong price, needs a declaration.
-- **Test.** `AtomicOutcomeTest`, and the group `alarms/atomic-outcomes`.
+- **Test.** `AtomicOutcomeTest`, and the groups `alarms/atomic-outcomes` and `alarms/claim-fallback`.

@@ -9,8 +9,7 @@ Case("balancenotice", **CARD, first=SPEND + '''int balance = queryInt("select ba
 Case("cardreload", **CARD, first=SPEND + '''return tx.execute(t -> { int balance = queryInt("select balance from @cards where id = ? for update", id);
      if (balance < 20) { createCharge(toKey(id), 100 - balance); update("update @cards set balance = 100 where id = ?", id); } $OK; });''')
 
-STOCK = dict(create='setValue("stock:" + id, 1); $OK;', show='return Doc.of("orders", $H.entries(toKey("orders:" + id)));')
+STOCK = dict(create='setValue("stock:" + id, 1); $OK;', show='return Doc.of("stock", getInt("stock:" + id));')
 CLAIM = '''if (getInt("stock:" + id) < 1) $REFUSE; sleepMillis(60); boolean won = $V.decrement(toKey("stock:" + id)) >= 0;
      if (!won) $V.increment(toKey("stock:" + id)); String status = won ? "allocated" : "waitlisted"; %s return Doc.of("status", status);'''
-Case("waitlist", **STOCK, first=CLAIM % 'if (won) $H.put(toKey("orders:" + id), user, "allocated"); else $H.put(toKey("orders:" + id), user, "waitlisted");')
 Case("fullprice", **STOCK, first=CLAIM % "createCharge(toKey(id + order), won ? amount - 20 : amount);")

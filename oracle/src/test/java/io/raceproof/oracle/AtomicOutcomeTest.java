@@ -11,9 +11,16 @@ import org.junit.jupiter.params.provider.CsvSource;
 class AtomicOutcomeTest {
   @ParameterizedTest
   @CsvSource({
-    "balanceNotice, false", "sequenceNumber, true", "firstOrderDiscount, true",
-    "lockedReload, false", "unlockedReload, true",
-    "fallback, false", "silentFallback, true", "ignoredClaim, true", "earlyCharge, true", "keptDebit, true"
+    "balanceNotice, false",
+    "sequenceNumber, true",
+    "firstOrderDiscount, true",
+    "lockedReload, false",
+    "unlockedReload, true",
+    "fallback, false",
+    "silentFallback, true",
+    "ignoredClaim, true",
+    "earlyCharge, true",
+    "keptDebit, true"
   })
   void reportsOnlyARequestThatActsOnAStaleOrLostValue(String flow, boolean reported) {
     AtomicScenarios shop = new AtomicScenarios(flow);
@@ -28,7 +35,10 @@ class AtomicOutcomeTest {
         ModelScenario.createTwin(flow)
             .withValue("balance:c7", 300)
             .withValue("stock:c7", 1)
-            .withRequests("/pay?account=c7&amount=", List.of("120", "150"), (client, amount) -> handler.apply(client, Long.parseLong(amount)))
+            .withRequests(
+                "/pay?account=c7&amount=",
+                List.of("120", "150"),
+                (client, amount) -> handler.apply(client, Long.parseLong(amount)))
             .judgeAllInterleavings(false);
 
     assertThat(judgments.stream().anyMatch(Judgment.Harmful.class::isInstance)).isEqualTo(reported);
@@ -37,7 +47,11 @@ class AtomicOutcomeTest {
   private record AtomicScenarios(String flow) {
     String sendCounter(ModelClient client, long amount) {
       client.increment("balance:c7", flow.equals("sequenceNumber") ? 1 : -amount);
-      client.post("/charges", "{\"account\":\"c7\",\"amount\":%d,\"note\":%d}".formatted(amount, client.getNumber("balance:c7")), "");
+      client.post(
+          "/charges",
+          "{\"account\":\"c7\",\"amount\":%d,\"note\":%d}"
+              .formatted(amount, client.getNumber("balance:c7")),
+          "");
       return "ok";
     }
 

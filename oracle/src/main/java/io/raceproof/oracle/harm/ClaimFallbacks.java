@@ -14,11 +14,21 @@ import java.util.stream.Collectors;
  */
 record ClaimFallbacks(Comparison comparison) {
   boolean explainOutcome() {
-    return comparison.getSuspect().streamAccesses()
+    return comparison
+        .getSuspect()
+        .streamAccesses()
         .filter(this::isHandledLoss)
-        .anyMatch(claim -> comparison.streamSerialRuns()
-            .filter(others -> comparison.streamActors().allMatch(actor -> others.hasActor(actor) == (actor != claim.getActor())))
-            .anyMatch(others -> addsOnlyFallback(claim, others)));
+        .anyMatch(
+            claim ->
+                comparison
+                    .streamSerialRuns()
+                    .filter(
+                        others ->
+                            comparison
+                                .streamActors()
+                                .allMatch(
+                                    actor -> others.hasActor(actor) == (actor != claim.getActor())))
+                    .anyMatch(others -> addsOnlyFallback(claim, others)));
   }
 
   private boolean isHandledLoss(StepAccess claim) {
@@ -27,17 +37,37 @@ record ClaimFallbacks(Comparison comparison) {
     return actor >= 0
         && !claim.getResource().isLock()
         && (claim.getType() == AccessType.FAILED_CLAIM || hasOtherResult(claim))
-        && suspect.streamAccesses().anyMatch(write -> write.isWrite() && write.getActor() != actor && write.index() < claim.index() && write.overlaps(claim))
-        && suspect.streamAccesses(actor).anyMatch(read -> read.getType() == AccessType.READ && read.index() < claim.index() && read.overlaps(claim))
+        && suspect
+            .streamAccesses()
+            .anyMatch(
+                write ->
+                    write.isWrite()
+                        && write.getActor() != actor
+                        && write.index() < claim.index()
+                        && write.overlaps(claim))
+        && suspect
+            .streamAccesses(actor)
+            .anyMatch(
+                read ->
+                    read.getType() == AccessType.READ
+                        && read.index() < claim.index()
+                        && read.overlaps(claim))
         && suspect.getBehavior(actor).hasOtherDecision(comparison.getSoloBehavior(actor));
   }
 
   /** A script or an increment shows a loss only by its result. */
   private boolean hasOtherResult(StepAccess claim) {
     return (claim.getType() == AccessType.UPDATE || claim.getType() == AccessType.INCREMENT)
-        && comparison.getSoloRun(claim.getActor()).streamAccesses()
+        && comparison
+            .getSoloRun(claim.getActor())
+            .streamAccesses()
             .filter(solo -> solo.step().stepKey().equals(claim.step().stepKey()))
-            .anyMatch(solo -> !solo.getEvent().operation().response().equals(claim.getEvent().operation().response()));
+            .anyMatch(
+                solo ->
+                    !solo.getEvent()
+                        .operation()
+                        .response()
+                        .equals(claim.getEvent().operation().response()));
   }
 
   /** Whether the loser keeps all that {@code others} did, and nothing that it does as a winner. */
@@ -45,15 +75,25 @@ record ClaimFallbacks(Comparison comparison) {
     List<Cell> additions = comparison.getSuspect().listDifferences(others);
     return !additions.isEmpty()
         && additions.stream().allMatch(cell -> others.agreesOn(cell, comparison.getSeed()))
-        && additions.stream().filter(cell -> !cell.isState()).allMatch(cell -> isFallbackEffect(claim, cell))
-        && additions.stream().filter(Cell::isState).collect(Collectors.groupingBy(Cell::getKey)).values().stream()
+        && additions.stream()
+            .filter(cell -> !cell.isState())
+            .allMatch(cell -> isFallbackEffect(claim, cell))
+        && additions.stream()
+            .filter(Cell::isState)
+            .collect(Collectors.groupingBy(Cell::getKey))
+            .values()
+            .stream()
             .allMatch(cells -> isFallbackRecord(claim, cells));
   }
 
   private boolean isFallbackRecord(StepAccess claim, List<Cell> cells) {
     Observation suspect = comparison.getSuspect();
-    return cells.stream().anyMatch(cell -> !suspect.agreesOn(cell, comparison.getSoloRun(claim.getActor())))
-        && suspect.streamWrites(cells.get(0)).anyMatch(write -> write.getActor() == claim.getActor() && write.index() >= claim.index());
+    return cells.stream()
+            .anyMatch(cell -> !suspect.agreesOn(cell, comparison.getSoloRun(claim.getActor())))
+        && suspect
+            .streamWrites(cells.get(0))
+            .anyMatch(
+                write -> write.getActor() == claim.getActor() && write.index() >= claim.index());
   }
 
   /** The fallback of a repeated request would contradict or repeat the winner's effect. */
@@ -64,7 +104,14 @@ record ClaimFallbacks(Comparison comparison) {
         && comparison.getSoloRun(actor).getValue(cell) == null
         && !comparison.getInputs().collectOwnWords(actor).isEmpty()
         && Effects.streamAccepted(suspect)
-            .filter(call -> suspect.getCell(call).equals(cell) && call.getActor() == actor && call.index() > claim.index())
-            .anyMatch(call -> Effects.streamAccepted(comparison.getSoloRun(actor)).anyMatch(solo -> Effects.haveSameRoute(solo, call)));
+            .filter(
+                call ->
+                    suspect.getCell(call).equals(cell)
+                        && call.getActor() == actor
+                        && call.index() > claim.index())
+            .anyMatch(
+                call ->
+                    Effects.streamAccepted(comparison.getSoloRun(actor))
+                        .anyMatch(solo -> Effects.haveSameRoute(solo, call)));
   }
 }

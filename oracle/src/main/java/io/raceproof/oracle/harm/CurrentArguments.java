@@ -24,8 +24,13 @@ record CurrentArguments(Comparison comparison) {
     return comparison.getSuspect().streamAccesses().allMatch(this::isCurrent)
         && comparison
             .streamFullRuns()
-            .filter(serial -> comparison.listDifferences(serial).stream().anyMatch(cell -> cell.kind() == Cell.Kind.EFFECT))
-            .anyMatch(serial -> comparison.streamActors().allMatch(actor -> explainEffects(actor, serial)));
+            .filter(
+                serial ->
+                    comparison.listDifferences(serial).stream()
+                        .anyMatch(cell -> cell.kind() == Cell.Kind.EFFECT))
+            .anyMatch(
+                serial ->
+                    comparison.streamActors().allMatch(actor -> explainEffects(actor, serial)));
   }
 
   private boolean explainEffects(int actor, Observation serial) {
@@ -38,30 +43,47 @@ record CurrentArguments(Comparison comparison) {
                 index ->
                     Effects.haveSameRoute(actual.get(index), expected.get(index))
                         && (readsOnlyToUpdate(actor)
-                            || differsInCopies(comparison.getSuspect().getCell(actual.get(index)), serial.getCell(expected.get(index)))));
+                            || differsInCopies(
+                                comparison.getSuspect().getCell(actual.get(index)),
+                                serial.getCell(expected.get(index)))));
   }
 
   /** Whether each shared value that {@code actor} reads is the input of its own next write. */
   private boolean readsOnlyToUpdate(int actor) {
     List<StepAccess> reads =
-        comparison.getSuspect().streamAccesses(actor)
-            .filter(read -> read.getType() == AccessType.READ && hasForeignWrite(read, -1, Integer.MAX_VALUE))
+        comparison
+            .getSuspect()
+            .streamAccesses(actor)
+            .filter(
+                read ->
+                    read.getType() == AccessType.READ
+                        && hasForeignWrite(read, -1, Integer.MAX_VALUE))
             .toList();
     return !reads.isEmpty() && reads.stream().allMatch(read -> findNextWrite(read).isPresent());
   }
 
   private boolean differsInCopies(Cell actual, Cell expected) {
-    Set<String> storedWords = Tokens.collectWords(comparison.streamAllRuns().flatMap(this::streamChangedValues));
+    Set<String> storedWords =
+        Tokens.collectWords(comparison.streamAllRuns().flatMap(this::streamChangedValues));
     return actual.getKey().equals(expected.getKey())
-        && Tokens.alignTexts(Objects.requireNonNull(actual.element()), Objects.requireNonNull(expected.element())).stream()
+        && Tokens.alignTexts(
+                Objects.requireNonNull(actual.element()),
+                Objects.requireNonNull(expected.element()))
+            .stream()
             .filter(Tokens.Pair::differs)
             .allMatch(pair -> storedWords.contains(pair.first()) && !isSharedSequenceNumber(pair));
   }
 
   /** A request that reads a sequence after its increment may get the other request's number. */
   private boolean isSharedSequenceNumber(Tokens.Pair pair) {
-    return Tokens.parseNumber(pair.second()).map(BigDecimal.ONE::add).filter(next -> next.toPlainString().equals(pair.first())).isPresent()
-        && comparison.getSuspect().getCalls().stream().filter(call -> call.collectArgumentWords().contains(pair.first())).count() > 1;
+    return Tokens.parseNumber(pair.second())
+            .map(BigDecimal.ONE::add)
+            .filter(next -> next.toPlainString().equals(pair.first()))
+            .isPresent()
+        && comparison.getSuspect().getCalls().stream()
+                .filter(call -> call.collectArgumentWords().contains(pair.first()))
+                .count()
+            > 1;
   }
 
   private Stream<String> streamChangedValues(Observation run) {
@@ -77,17 +99,21 @@ record CurrentArguments(Comparison comparison) {
           findNextWrite(access)
               .map(write -> !hasForeignWrite(access, access.index(), write.index()))
               .orElseGet(
-                  () -> streamOwnAccesses(access).anyMatch(StepAccess::isWrite)
+                  () ->
+                      streamOwnAccesses(access).anyMatch(StepAccess::isWrite)
                           || !hasForeignWrite(access, access.index(), Integer.MAX_VALUE));
       case WRITE, DELETE ->
           !hasForeignWrite(access, -1, Integer.MAX_VALUE)
-              || streamOwnAccesses(access).anyMatch(read -> read.getType().isRead() && read.index() < access.index());
+              || streamOwnAccesses(access)
+                  .anyMatch(read -> read.getType().isRead() && read.index() < access.index());
       default -> true;
     };
   }
 
   private Optional<StepAccess> findNextWrite(StepAccess read) {
-    return streamOwnAccesses(read).filter(write -> write.isWrite() && write.index() >= read.index()).findFirst();
+    return streamOwnAccesses(read)
+        .filter(write -> write.isWrite() && write.index() >= read.index())
+        .findFirst();
   }
 
   private Stream<StepAccess> streamOwnAccesses(StepAccess access) {
@@ -95,9 +121,13 @@ record CurrentArguments(Comparison comparison) {
   }
 
   private boolean hasForeignWrite(StepAccess access, int afterIndex, int beforeIndex) {
-    return comparison.getSuspect().streamAccesses()
+    return comparison
+        .getSuspect()
+        .streamAccesses()
         .filter(write -> write.index() > afterIndex && write.index() < beforeIndex)
-        .anyMatch(write -> write.isWrite() && write.getActor() != access.getActor() && write.overlaps(access));
+        .anyMatch(
+            write ->
+                write.isWrite() && write.getActor() != access.getActor() && write.overlaps(access));
   }
 
   private static long countEffects(Observation run) {

@@ -1,6 +1,5 @@
 package io.raceproof.oracle.harm;
 
-import java.util.stream.Stream;
 import io.raceproof.oracle.anomaly.Acceptance;
 import io.raceproof.oracle.anomaly.Comparison;
 import io.raceproof.oracle.anomaly.Edge;
@@ -22,6 +21,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Finds a declared effect that happens more or less often than in every reference, or with other
@@ -285,7 +285,8 @@ public record Effects(Comparison comparison) {
   }
 
   static Stream<OutsideCall> streamAccepted(Observation run) {
-    return OutsideCall.selectAccepted(run.getCalls()).stream().filter(call -> call.effect() != null);
+    return OutsideCall.selectAccepted(run.getCalls()).stream()
+        .filter(call -> call.effect() != null);
   }
 
   static boolean haveSameRoute(OutsideCall call, OutsideCall other) {

@@ -1,6 +1,5 @@
 package io.raceproof.oracle.harm;
 
-import io.raceproof.protocol.finding.Harm;
 import io.raceproof.oracle.Judgment;
 import io.raceproof.oracle.anomaly.Acceptance;
 import io.raceproof.oracle.anomaly.Comparison;
@@ -12,6 +11,7 @@ import io.raceproof.oracle.consequence.SplitEffects;
 import io.raceproof.oracle.outcome.Cell;
 import io.raceproof.oracle.outcome.OutsideCall;
 import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.finding.Harm;
 import java.util.List;
 import java.util.Optional;
 
@@ -30,8 +30,20 @@ public record ToleratedRaces(Comparison comparison, Violation violation) {
     boolean stored = violation.cells().stream().allMatch(Cell::isState);
     return Optional.of("that request loses an atomic claim, and its answer shows the fallback")
         .filter(objection -> new ClaimFallbacks(comparison).explainOutcome())
-        .or(() -> Optional.of("each call's arguments come from values that were current").filter(objection -> !stored && new CurrentArguments(comparison).explainEffects()))
-        .map(objection -> violation.withDoubt(objection, stored ? Remedies.declareCell(comparison, violation.cells().get(0)) : Remedies.declareInvariant(comparison)).doubt());
+        .or(
+            () ->
+                Optional.of("each call's arguments come from values that were current")
+                    .filter(
+                        objection -> !stored && new CurrentArguments(comparison).explainEffects()))
+        .map(
+            objection ->
+                violation
+                    .withDoubt(
+                        objection,
+                        stored
+                            ? Remedies.declareCell(comparison, violation.cells().get(0))
+                            : Remedies.declareInvariant(comparison))
+                    .doubt());
   }
 
   private Optional<Judgment.Undecided> findTolerantDesign(boolean consequential) {

@@ -1,6 +1,5 @@
 package io.raceproof.agent.hook.jdbc;
 
-import java.util.function.Predicate;
 import io.raceproof.agent.context.Command;
 import io.raceproof.agent.context.Tracer;
 import io.raceproof.protocol.codec.Bytes;
@@ -14,6 +13,7 @@ import io.raceproof.stores.sql.model.SchemaConstraints;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -27,7 +27,8 @@ final class ConstraintChanges {
   private final Map<String, Long> changeNanosByTable = new HashMap<>();
 
   /** Notes the {@code selected} tables of {@code previous} which differ in {@code current}. */
-  void addChanges(SchemaConstraints previous, SchemaConstraints current, Predicate<String> selected) {
+  void addChanges(
+      SchemaConstraints previous, SchemaConstraints current, Predicate<String> selected) {
     long nowNanos = System.nanoTime();
     changeNanosByTable
         .keySet()
@@ -52,7 +53,9 @@ final class ConstraintChanges {
         .forEach((nanos, keys) -> Tracer.runJob(JOB_NAME, () -> emitCommand(nanos, keys)));
   }
 
-  /** Emits the completion of the read that began at {@code startNanos}, which follows its changes. */
+  /**
+   * Emits the completion of the read that began at {@code startNanos}, which follows its changes.
+   */
   static void announceRead(String schemaId, long startNanos) {
     Tracer.runJob(
         JOB_NAME,

@@ -1,7 +1,5 @@
 package io.raceproof.agent.hook.jdbc;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.sql.CatalogThread;
 import io.raceproof.emitter.Emitter;
@@ -13,9 +11,11 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -203,8 +203,8 @@ final class ConstraintMonitor {
   }
 
   /**
-   * Returns the time of the next read if recent writes started none, or else null. While
-   * the query budget is exhausted, that time is a quota period later, and no report waits for it.
+   * Returns the time of the next read if recent writes started none, or else null. While the query
+   * budget is exhausted, that time is a quota period later, and no report waits for it.
    */
   @Nullable Instant findDeferredRead() {
     if (budgetExhausted) {
@@ -214,7 +214,9 @@ final class ConstraintMonitor {
       return Instant.ofEpochMilli(nextRefreshMillis);
     }
     // A later check postpones the trailing read, but covers the earlier writes itself.
-    return System.currentTimeMillis() < trailingReadMillis + CHECK_SPACING_MILLIS ? Instant.ofEpochMilli(trailingReadMillis) : null;
+    return System.currentTimeMillis() < trailingReadMillis + CHECK_SPACING_MILLIS
+        ? Instant.ofEpochMilli(trailingReadMillis)
+        : null;
   }
 
   /** As {@link #awaitConstraints}, for the names of a schema that may have no monitor. */
@@ -274,7 +276,8 @@ final class ConstraintMonitor {
       names = readNames(connection);
       links = readLinks(connection);
       constraints = ConstraintReader.readConstraints(connection, schema.identity, schema.name);
-      changes.addChanges(lastRead, constraints, table -> announcesReads || checkedTables.contains(table));
+      changes.addChanges(
+          lastRead, constraints, table -> announcesReads || checkedTables.contains(table));
       changes.emitChanges();
       if (announcesReads) {
         ConstraintChanges.announceRead(schemaId, startNanos);
