@@ -216,3 +216,20 @@ def run_demoted_controller(cluster, control):
     time.sleep(15)
     if not wait_until(lambda: cluster.list_findings([former_leader]) is not None and cluster.is_ready(former_leader), 60, 2):
         cluster.add_violation(f"the former leader {former_leader} does not answer")
+
+
+@register_case
+def run_failed_worker(cluster, control):
+    """One of two workers cannot start a sandbox after a deploy. Control: both can."""
+    cluster.start_standard()
+    cluster.define_node("s2", "sandbox")
+    cluster.start_node("s2")
+    require(cluster.await_ready("s2"), "s2 is not ready")
+    if not control:
+        archive_directory = cluster.directory / "s1/class-archives"
+        shutil.rmtree(archive_directory)
+        archive_directory.touch()
+    cluster.write_configuration(RELEASE="2")
+    time.sleep(10)
+    if not cluster.await_reports(cluster.plant_races(8)):
+        cluster.add_violation("not all races were reported, although one worker is healthy")

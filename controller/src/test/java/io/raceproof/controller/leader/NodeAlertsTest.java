@@ -8,6 +8,7 @@ import io.raceproof.protocol.cluster.NodeReport;
 import io.raceproof.protocol.cluster.Role;
 import io.raceproof.protocol.status.NodeStatus;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -48,6 +49,18 @@ class NodeAlertsTest {
         .asString()
         .startsWith(expectedStart)
         .contains("20 s behind");
+  }
+
+  @Test
+  void workerWithoutAUsableSlotRaisesAnAlert() {
+    Member member = new Member("s1", 1, Set.of(Role.SANDBOX), "s1", "http://s1", "");
+    var sandbox = new NodeReport.Sandbox("bubblewrap", /* slotCount= */ 0, Map.of(), 0);
+    var report = new NodeReport(member, 1, sandbox, /* configurationInvalid= */ false, /* diskFailing= */ false);
+
+    assertThat(CoverageAlerts.listAlerts(List.of(report), List.of()))
+        .singleElement()
+        .asString()
+        .contains("s1 cannot start a sandbox");
   }
 
   @Test

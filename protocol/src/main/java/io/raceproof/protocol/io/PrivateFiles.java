@@ -26,7 +26,9 @@ public final class PrivateFiles {
   /** Creates {@code directory} if needed, and closes it, with all its content, to other users. */
   public static Path createDirectory(Path directory) throws IOException {
     Files.createDirectories(directory);
-    return Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
+    var ownerOnly = PosixFilePermissions.fromString("rwx------");
+    // A read-only file system refuses even a change that has no effect.
+    return Files.getPosixFilePermissions(directory).equals(ownerOnly) ? directory : Files.setPosixFilePermissions(directory, ownerOnly);
   }
 
   /** Opens {@code file}, which gets mode 0600 if {@code options} create it. */

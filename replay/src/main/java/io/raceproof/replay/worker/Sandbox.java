@@ -43,6 +43,7 @@ public final class Sandbox implements AutoCloseable {
   private volatile @Nullable HostProcess host;
   private boolean closed;
   private boolean lastRequestKilled;
+  private volatile boolean startFailed;
 
   public Sandbox(SandboxOptions options) {
     this(options, null);
@@ -110,16 +111,26 @@ public final class Sandbox implements AutoCloseable {
     }
   }
 
-  /** Starts the host unless a job has. Any thread may call this. */
+  /** Starts the host unless that was tried. Any thread may call this. */
   synchronized void prepareHost(Configuration configuration) {
-    if (host == null && !closed) {
-      ensureHost(configuration, Set.of());
+    if (host == null && !closed && !startFailed) {
+      startHost(configuration);
     }
+  }
+
+  /** Starts the host, also after a failed start. */
+  void startHost(Configuration configuration) {
+    ensureHost(configuration, Set.of());
   }
 
   /** Whether a signal from outside ended a process, so that the last verdict is not the race's. */
   boolean wasLastRequestKilled() {
     return lastRequestKilled;
+  }
+
+  /** Whether the last start of the host failed, so that the last verdict is not the race's. */
+  boolean hasStartFailed() {
+    return startFailed;
   }
 
   Set<String> getWarmServices() {
@@ -176,6 +187,7 @@ public final class Sandbox implements AutoCloseable {
 
   private synchronized HostProcess ensureHost(
       Configuration configuration, Collection<String> services) {
+    startFailed = false;
     if (closed) {
       throw new SandboxException("the sandbox is closed", "repeat the replay");
     }
@@ -195,6 +207,7 @@ public final class Sandbox implements AutoCloseable {
     }
     if (current != null) {
       current.close();
+      host = null;
     }
     for (int attempt = 1; ; attempt++) {
       try {
@@ -204,6 +217,7 @@ public final class Sandbox implements AutoCloseable {
         return current;
       } catch (IOException e) {
         if (attempt == MAX_START_ATTEMPTS) {
+          startFailed = true;
           throw new SandboxException("the sandbox did not start: " + e, "run `raceproof doctor`");
         }
       }

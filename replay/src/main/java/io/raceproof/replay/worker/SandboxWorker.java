@@ -56,6 +56,7 @@ public final class SandboxWorker implements AutoCloseable {
   private static final long POLL_INTERVAL_MILLIS = 100;
   private static final long RENEWAL_INTERVAL_MILLIS = 2000;
   private static final long RETRY_INTERVAL_MILLIS = 500;
+  private static final long HOST_RETRY_INTERVAL_MILLIS = 5000;
   private static final int MAX_DELIVERY_ATTEMPTS = 60;
 
   private final String workerId;
@@ -79,6 +80,9 @@ public final class SandboxWorker implements AutoCloseable {
 
   /** The jobs whose verdicts wait for {@link SchemaChanges}. They hold a lease, but no slot. */
   private final Set<Long> waitingJobIds = ConcurrentHashMap.newKeySet();
+
+  /** The slots that take no job until their hosts start again. */
+  private final Set<Sandbox> failedSlots = ConcurrentHashMap.newKeySet();
 
   private final AtomicLong completedJobCount = new AtomicLong();
   private final AtomicReference<ProvenCauses> provenCauses =
@@ -123,6 +127,10 @@ public final class SandboxWorker implements AutoCloseable {
 
   public Status getStatus() {
     return new Status(isolation, options.slotCount(), leasedJobIds.size(), completedJobCount.get());
+  }
+
+  public int countUsableSlots() {
+    return options.slotCount() - failedSlots.size();
   }
 
   /** Ends every sandbox. Running jobs get no verdict and return to the queue. */
@@ -219,6 +227,11 @@ public final class SandboxWorker implements AutoCloseable {
         LOGGER.info("job {} will be repeated, because another job preempted it", job.jobId());
         return;
       }
+      if (slot.hasStartFailed()) {
+        LOGGER.warn("job {} will be repeated, because its sandbox did not start: {}", job.jobId(), verdict);
+        awaitHostStart(slot);
+        return;
+      }
       if (slot.wasLastRequestKilled()) {
         LOGGER.warn("job {} will be repeated, because its sandbox was killed", job.jobId());
         return;
@@ -253,6 +266,26 @@ public final class SandboxWorker implements AutoCloseable {
       } else {
         releaseSlot(slot);
       }
+    }
+  }
+
+  /** Lets the lease of the job in {@code slot} expire, and keeps the slot busy until it works. */
+  private void awaitHostStart(Sandbox slot) throws InterruptedException {
+    synchronized (leasedJobIds) {
+      leasedJobIds.remove(slot);
+    }
+    failedSlots.add(slot);
+    try {
+      while (slot.hasStartFailed()) {
+        Thread.sleep(HOST_RETRY_INTERVAL_MILLIS);
+        try {
+          slot.startHost(configuration.get());
+        } catch (SandboxException e) {
+          LOGGER.debug("a slot is still unusable", e);
+        }
+      }
+    } finally {
+      failedSlots.remove(slot);
     }
   }
 

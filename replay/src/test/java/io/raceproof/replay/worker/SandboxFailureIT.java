@@ -17,6 +17,7 @@ import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.ReaderSource;
 import io.raceproof.replay.plan.TraceBuilder;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -64,6 +65,29 @@ class SandboxFailureIT {
 
       await().atMost(TIMEOUT).until(() -> queue.completedJobIds.contains(2L));
       assertThat(queue.completedJobIds).containsExactly(2L);
+    }
+  }
+
+  @Test
+  void slotWhoseHostCannotStartDecidesNothingUntilItRecovers() throws IOException {
+    FixedQueue queue = new FixedQueue();
+    queue.addJob(1);
+    queue.addJob(2);
+    try (SandboxWorker worker =
+        createWorker(queue, new AtomicReference<>(createConfiguration(TIMEOUT, "false")))) {
+      Path archiveDirectory = directory.resolve("data/class-archives");
+      Files.delete(archiveDirectory);
+      Files.createFile(archiveDirectory);
+      worker.start();
+      await().atMost(TIMEOUT).until(() -> worker.countUsableSlots() == 0 || !queue.completedJobIds.isEmpty());
+      assertThat(queue.completedJobIds).isEmpty();
+      assertThat(queue.jobs).hasSize(1);
+
+      Files.delete(archiveDirectory);
+
+      await().atMost(TIMEOUT).until(() -> queue.completedJobIds.contains(2L));
+      assertThat(queue.completedJobIds).containsExactly(2L);
+      assertThat(worker.countUsableSlots()).isEqualTo(1);
     }
   }
 

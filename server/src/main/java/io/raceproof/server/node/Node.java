@@ -121,14 +121,12 @@ public final class Node implements AutoCloseable {
     if (member.roles().contains(Role.COLLECTOR)) {
       startCollector(client, control);
     }
-    if (options.sandbox() != null) {
-      startSandboxWorker(client, control, options.sandbox(), reporter);
-    }
+    SandboxWorker worker = options.sandbox() == null ? null : startSandboxWorker(client, control, options.sandbox(), reporter);
     components.push(
         PeriodicTask.start(
             "node-report",
             NodeReporter.REPORT_INTERVAL,
-            () -> reporter.sendReport(isDiskFailing(controller))));
+            () -> reporter.sendReport(isDiskFailing(controller), worker == null ? 0 : worker.countUsableSlots())));
     components.push(
         PeriodicTask.start(
             "controller-discovery", DISCOVERY_INTERVAL, control::refreshControllers));
@@ -256,7 +254,7 @@ public final class Node implements AutoCloseable {
     return running == null ? !options.member().roles().contains(Role.COLLECTOR) : running.isReady();
   }
 
-  private void startSandboxWorker(
+  private SandboxWorker startSandboxWorker(
       NodeClient client, ControlClient control, SandboxOptions sandbox, NodeReporter reporter)
       throws IOException {
     reporter.refreshFingerprints();
@@ -276,6 +274,7 @@ public final class Node implements AutoCloseable {
             options.dataDirectory());
     components.push(worker);
     worker.start();
+    return worker;
   }
 
   private static CollectorClient createCollectorClient(NodeClient client, ControlClient control) {

@@ -47,7 +47,7 @@ final class NodeReporter {
     fingerprints = builds.computeFingerprints(configuration.getConfiguration().services());
   }
 
-  void sendReport(boolean diskFailing) throws IOException {
+  void sendReport(boolean diskFailing, int usableSlotCount) throws IOException {
     SandboxOptions sandbox = options.sandbox();
     registry.reportNode(
         new NodeReport(
@@ -57,7 +57,7 @@ final class NodeReporter {
                 ? null
                 : new NodeReport.Sandbox(
                     Json.formatEnum(sandbox.isolation()),
-                    sandbox.slotCount(),
+                    usableSlotCount,
                     fingerprints,
                     settingsFingerprint),
             !configuration.isValid(),
