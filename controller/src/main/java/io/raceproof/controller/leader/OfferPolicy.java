@@ -58,7 +58,12 @@ final class OfferPolicy {
     }
     Optional<Witness> holder = reservations.findHolder(offer, now);
     if (holder.isPresent()) {
-      return holder.get().equals(witness) ? ACCEPTED : deferOffer(DEFERRED_MILLIS, now);
+      if (holder.get().equals(witness)) {
+        return ACCEPTED;
+      }
+      // The holder's collector may fail, and this witness may then be the only one.
+      OfferDecision deferral = deferOffer(DEFERRED_MILLIS, now);
+      return history.getClassHistory(witness).isUntested() ? deferral.markUntested() : deferral;
     }
     if (offer.complete()) {
       return decideReplay(state, history, reported, offer, capacity, now);

@@ -85,6 +85,19 @@ class BacklogTest {
     assertThat(leader.state.getJobs().listJobs()).anyMatch(job -> job.witness().equals(rare));
   }
 
+  /** The collector that holds the reservation may fail before it submits its candidate. */
+  @Test
+  void witnessIsKeptWhileItsUntestedClassIsReservedForAnother() throws IOException {
+    Witness reserved = createAnomalyAt(1, leader.now);
+    Witness other = createAnomalyAt(1, leader.now.minusSeconds(100));
+    assertThat(leader.offerWitness(reserved).accepted()).isTrue();
+
+    assertThat(leader.offerWitness(other)).matches(decision -> !decision.accepted() && decision.untested());
+
+    leader.submitWitness(reserved);
+    assertThat(leader.offerWitness(other).untested()).isFalse();
+  }
+
   @Test
   void overflowTakesNoCapacityFromNewClasses() throws IOException {
     for (WitnessOffer offer : offers) {
