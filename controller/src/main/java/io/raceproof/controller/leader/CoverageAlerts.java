@@ -36,7 +36,10 @@ final class CoverageAlerts {
         .forEach(alerts::add);
     reports.stream()
         .filter(report -> report.sandbox() != null && report.sandbox().slotCount() == 0)
-        .map(report -> "Node %s cannot start a sandbox, and takes no replays; see its log, or run `raceproof doctor` there.".formatted(report.member().id()))
+        .map(
+            report ->
+                "Node %s cannot start a sandbox, and takes no replays; see its log, or run `raceproof doctor` there."
+                    .formatted(report.member().id()))
         .forEach(alerts::add);
     // Silence and sampling have the emitters' and the nodes' alerts.
     for (Cause cause : EnumSet.complementOf(EnumSet.of(Cause.SILENT, Cause.SAMPLING))) {

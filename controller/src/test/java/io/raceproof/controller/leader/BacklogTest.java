@@ -92,7 +92,8 @@ class BacklogTest {
     Witness other = createAnomalyAt(1, leader.now.minusSeconds(100));
     assertThat(leader.offerWitness(reserved).accepted()).isTrue();
 
-    assertThat(leader.offerWitness(other)).matches(decision -> !decision.accepted() && decision.untested());
+    assertThat(leader.offerWitness(other))
+        .matches(decision -> !decision.accepted() && decision.untested());
 
     leader.submitWitness(reserved);
     assertThat(leader.offerWitness(other).untested()).isFalse();

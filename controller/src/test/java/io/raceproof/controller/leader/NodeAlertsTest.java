@@ -55,7 +55,9 @@ class NodeAlertsTest {
   void workerWithoutAUsableSlotRaisesAnAlert() {
     Member member = new Member("s1", 1, Set.of(Role.SANDBOX), "s1", "http://s1", "");
     var sandbox = new NodeReport.Sandbox("bubblewrap", /* slotCount= */ 0, Map.of(), 0);
-    var report = new NodeReport(member, 1, sandbox, /* configurationInvalid= */ false, /* diskFailing= */ false);
+    var report =
+        new NodeReport(
+            member, 1, sandbox, /* configurationInvalid= */ false, /* diskFailing= */ false);
 
     assertThat(CoverageAlerts.listAlerts(List.of(report), List.of()))
         .singleElement()

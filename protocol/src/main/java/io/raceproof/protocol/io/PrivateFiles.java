@@ -28,7 +28,9 @@ public final class PrivateFiles {
     Files.createDirectories(directory);
     var ownerOnly = PosixFilePermissions.fromString("rwx------");
     // A read-only file system refuses even a change that has no effect.
-    return Files.getPosixFilePermissions(directory).equals(ownerOnly) ? directory : Files.setPosixFilePermissions(directory, ownerOnly);
+    return Files.getPosixFilePermissions(directory).equals(ownerOnly)
+        ? directory
+        : Files.setPosixFilePermissions(directory, ownerOnly);
   }
 
   /** Opens {@code file}, which gets mode 0600 if {@code options} create it. */

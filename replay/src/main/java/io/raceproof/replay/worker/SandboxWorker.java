@@ -228,7 +228,8 @@ public final class SandboxWorker implements AutoCloseable {
         return;
       }
       if (slot.hasStartFailed()) {
-        LOGGER.warn("job {} will be repeated, because its sandbox did not start: {}", job.jobId(), verdict);
+        LOGGER.warn(
+            "job {} will be repeated, because its sandbox did not start: {}", job.jobId(), verdict);
         awaitHostStart(slot);
         return;
       }

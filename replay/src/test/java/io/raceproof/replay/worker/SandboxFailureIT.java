@@ -79,7 +79,9 @@ class SandboxFailureIT {
       Files.delete(archiveDirectory);
       Files.createFile(archiveDirectory);
       worker.start();
-      await().atMost(TIMEOUT).until(() -> worker.countUsableSlots() == 0 || !queue.completedJobIds.isEmpty());
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> worker.countUsableSlots() == 0 || !queue.completedJobIds.isEmpty());
       assertThat(queue.completedJobIds).isEmpty();
       assertThat(queue.jobs).hasSize(1);
 

@@ -121,12 +121,17 @@ public final class Node implements AutoCloseable {
     if (member.roles().contains(Role.COLLECTOR)) {
       startCollector(client, control);
     }
-    SandboxWorker worker = options.sandbox() == null ? null : startSandboxWorker(client, control, options.sandbox(), reporter);
+    SandboxWorker worker =
+        options.sandbox() == null
+            ? null
+            : startSandboxWorker(client, control, options.sandbox(), reporter);
     components.push(
         PeriodicTask.start(
             "node-report",
             NodeReporter.REPORT_INTERVAL,
-            () -> reporter.sendReport(isDiskFailing(controller), worker == null ? 0 : worker.countUsableSlots())));
+            () ->
+                reporter.sendReport(
+                    isDiskFailing(controller), worker == null ? 0 : worker.countUsableSlots())));
     components.push(
         PeriodicTask.start(
             "controller-discovery", DISCOVERY_INTERVAL, control::refreshControllers));
