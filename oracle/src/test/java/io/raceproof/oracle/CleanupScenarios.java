@@ -3,7 +3,7 @@ package io.raceproof.oracle;
 import java.util.List;
 import java.util.function.BiConsumer;
 
-/** Two requests pay one order, and the loser of the compare-and-set runs a failure path. */
+/** Two requests change one order, and one of them loses a compare-and-set. */
 final class CleanupScenarios {
   private CleanupScenarios() {}
 
@@ -28,6 +28,33 @@ final class CleanupScenarios {
               }
               client.post("/charges", "order=o71", "");
               return "paid";
+            });
+  }
+
+  static ModelScenario addSettlement(ModelScenario scenario) {
+    return scenario.withReader(
+        "payouts:o71",
+        client -> {
+          client.post("/charges", "payouts=" + client.get("payouts:o71"), "");
+          return "settled";
+        });
+  }
+
+  static ModelScenario createCancellations(boolean appendsWhenRefused) {
+    return ModelScenario.createTwin("a record before a claim")
+        .withValue("order:o71", "PAID")
+        .withContested("order:o71")
+        .withRequests(
+            "/cancel?order=",
+            List.of("o71", "o71"),
+            (client, order) -> {
+              boolean paid = client.get("order:o71").equals("PAID");
+              if (paid || appendsWhenRefused) {
+                client.append("payouts:o71", "45");
+              }
+              return paid && client.compareAndSet("order:o71", "PAID", "CANCELLED")
+                  ? "cancelled"
+                  : "refused";
             });
   }
 }

@@ -137,7 +137,9 @@ public final class Comparison {
             .streamAccesses(actor)
             .anyMatch(write -> write.isWrite() && isContentionStep(write.step()));
     boolean abandoned =
-        !refusals.isEmpty() && suspect.agreesOn(cell, alone) && (existed || !reacts);
+        !refusals.isEmpty()
+            && (suspect.agreesOn(cell, alone) || isSurplusElement(cell, actor))
+            && (existed || !reacts);
     boolean movesAmount =
         cell.element() == null
             && suspect.findNumber(cell).isPresent()
@@ -147,6 +149,19 @@ public final class Comparison {
                         !write.access().isUnitIncrement()
                             && (existed || write.getType() == AccessType.INCREMENT));
     return abandoned || movesAmount || changesSharedEntity(cell, writes);
+  }
+
+  /** Whether {@code actor} adds the element alone, and no serial order has as many copies of it. */
+  public boolean isSurplusElement(Cell cell, int actor) {
+    return cell.element() != null
+        && !getSoloRun(actor).agreesOn(cell, seed)
+        && streamSerialRuns()
+            .allMatch(
+                run ->
+                    run.findNumber(cell)
+                            .orElseThrow()
+                            .compareTo(suspect.findNumber(cell).orElseThrow())
+                        < 0);
   }
 
   /**
