@@ -47,6 +47,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.SubmissionPublisher;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.TransferQueue;
@@ -337,6 +338,8 @@ public final class ConcurrencyApp {
     addWorker("super-add", superAdded::addWork, () -> superAdded.take());
     WorkQueue superTaken = new WorkQueue();
     addWorker("super-take", superTaken::putWork, superTaken::takeWork);
+    addIdiom("delayed-wrapped-pool", this::executeOnWrappedPool);
+    addMonitoredWorker("early-monitor", unused -> {}, () -> mark("early-backlog"));
     addPeekingWorker("peek", () -> mark("inner"), () -> {});
     addPeekingWorker("peek-check-remove", () -> mark("check"), () -> mark("inner"));
     addPeekingWorker("peek-remove", () -> {}, () -> mark("inner"));
@@ -369,6 +372,23 @@ public final class ConcurrencyApp {
           mark("inner");
         };
     addIdiom("evict-history", () -> pool.submit(evict).get());
+  }
+
+  /** The pool rejects every object but the command itself. */
+  private void executeOnWrappedPool() {
+    Runnable command = () -> mark("inner");
+    ExecutorService selective =
+        new ThreadPoolExecutor(0, 1, 1, TimeUnit.SECONDS, new LinkedBlockingQueue<>()) {
+          @Override
+          protected void beforeExecute(Thread worker, Runnable task) {
+            if (!task.equals(command)) {
+              throw new IllegalArgumentException("unexpected task: " + task.getClass());
+            }
+          }
+        };
+    CompletableFuture.delayedExecutor(
+            1, TimeUnit.MILLISECONDS, Executors.unconfigurableExecutorService(selective))
+        .execute(command);
   }
 
   private void addPollingJob(String name, Runnable handleElement, Runnable handleBatch) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import com.example.jdk.LongPollApp;
+import com.example.jdk.NativeSocketApp;
 import com.example.jdk.SocketStateApp;
 import io.raceproof.agent.testing.InstrumentedJvm;
 import java.io.IOException;
@@ -70,18 +71,54 @@ class ExitWaitIT {
     }
   }
 
+  @Test
+  void nativeSocketsEndBeforeTheExitWaitsForACollector() throws IOException {
+    String classPath =
+        System.getProperty("java.class.path").replaceAll("[^:]*/grpc-[^/:]*\\.jar:?", "")
+            + ":"
+            + InstrumentedJvm.AGENT_TARGET.resolve("grpc-1.30.2/*");
+    try (ServerSocket stalled = new ServerSocket(0, 50, LOOPBACK);
+        ServerSocket dispatcher = new ServerSocket(0, 50, LOOPBACK);
+        InstrumentedJvm jvm =
+            startApp(
+                stalled,
+                classPath,
+                NativeSocketApp.class,
+                String.valueOf(dispatcher.getLocalPort()))) {
+      int port = Integer.parseInt(jvm.waitForLine("port "));
+      dispatcher.setSoTimeout((int) TIMEOUT.toMillis());
+      try (Socket stream = dispatcher.accept()) {
+        stream.setSoTimeout((int) TIMEOUT.toMillis());
+        assertThat(stream.getInputStream().read()).isEqualTo('P');
+        jvm.requestExit();
+        stream.getInputStream().readAllBytes();
+      }
+      await().atMost(TIMEOUT).until(() -> isRefused(port));
+      assertThat(jvm.getOutput()).doesNotContain("raceproof: exiting");
+
+      await().atMost(TIMEOUT).until(() -> !jvm.isAlive());
+      assertThat(jvm.getOutput()).doesNotContain("state changed", "Exception", "raceproof-agent:");
+    }
+  }
+
   private static boolean isRefused(int port) {
     return catchThrowable(() -> new Socket(LOOPBACK, port).close()) instanceof ConnectException;
   }
 
   private static InstrumentedJvm startApp(
       ServerSocket collector, Class<?> mainClass, String... arguments) throws IOException {
+    return startApp(collector, System.getProperty("java.class.path"), mainClass, arguments);
+  }
+
+  private static InstrumentedJvm startApp(
+      ServerSocket collector, String classPath, Class<?> mainClass, String... arguments)
+      throws IOException {
     List<String> javaArguments =
         new ArrayList<>(
             List.of(
                 "-Draceproof.collectors=127.0.0.1:" + collector.getLocalPort(),
                 "-cp",
-                System.getProperty("java.class.path"),
+                classPath,
                 mainClass.getName()));
     javaArguments.addAll(List.of(arguments));
     return new InstrumentedJvm(javaArguments);

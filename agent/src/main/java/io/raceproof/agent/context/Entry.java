@@ -22,6 +22,7 @@ public final class Entry {
   private final Task task;
   private final Step step;
   private final @Nullable Reservation reservation;
+  private final boolean requestRefused;
   private final AtomicBoolean emitted = new AtomicBoolean();
   private volatile long respondedMicros;
 
@@ -33,6 +34,8 @@ public final class Entry {
     scope.entryTask = task;
     step = Step.start(scope, clock.nextLabel(), scope.getSite());
     reservation = requestBytes == 0 ? null : scope.memory.reserveBytes(this, requestBytes);
+    requestRefused =
+        requestBytes > 0 && reservation == null && !AgentRuntime.getBackend().isReplay();
   }
 
   /**
@@ -76,6 +79,11 @@ public final class Entry {
   static long generateTraceId() {
     long traceId = ThreadLocalRandom.current().nextLong();
     return traceId == 0 ? 1 : traceId;
+  }
+
+  /** Whether the request's bytes exceeded the memory budget. */
+  boolean isRequestRefused() {
+    return requestRefused;
   }
 
   public Task getTask() {

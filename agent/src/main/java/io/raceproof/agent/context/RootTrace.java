@@ -10,6 +10,7 @@ import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Protocol;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A delivery or job run: a trace whose root entry has no caller and no response. */
 public final class RootTrace {
@@ -17,20 +18,29 @@ public final class RootTrace {
   private static final StepPath FIRST_STEP = StepPath.of(1);
 
   private final Entry entry;
-  private final Operation operation;
+
+  /** Null if the memory budget has refused it, under a gap. The trace then has no entry. */
+  private final @Nullable Operation operation;
+
   private final List<MessageLink> messages;
 
-  private RootTrace(Entry entry, Operation operation, List<MessageLink> messages) {
+  private RootTrace(Entry entry, @Nullable Operation operation, List<MessageLink> messages) {
     this.entry = entry;
     this.operation = operation;
     this.messages = messages;
   }
 
-  /** Starts the trace without activating it. In replay mode it blocks until admitted. */
-  public static RootTrace start(String endpoint, Operation operation, List<MessageLink> messages) {
+  /**
+   * Starts the trace without activating it. In replay mode it blocks until admitted.
+   *
+   * @param redactor supplies the redactor that has redacted {@code operation}
+   */
+  static RootTrace start(
+      String endpoint,
+      Operation operation,
+      List<MessageLink> messages,
+      Supplier<Redactor> redactor) {
     Backend backend = AgentRuntime.getBackend();
-    Supplier<Redactor> redactor =
-        () -> AgentRuntime.getProcessRedactor().createForEntry(operation.request());
     Entry entry =
         Entry.startDetached(
             Entry.generateTraceId(), endpoint, operation.request().length(), redactor);
@@ -42,14 +52,17 @@ public final class RootTrace {
           Entry.startDetached(
               backend.admitRootEntry(pending), endpoint, operation.request().length(), redactor);
     }
-    return new RootTrace(entry, operation, messages);
+    return entry.isRequestRefused()
+        ? new RootTrace(entry, null, List.of())
+        : new RootTrace(entry, operation, messages);
   }
 
   static RootTrace startJob(String name) {
     return start(
         JOB_ENDPOINT_PREFIX + name,
         new Operation(Protocol.JOB, name, Bytes.EMPTY, Bytes.EMPTY, Completion.REPLIED),
-        List.of());
+        List.of(),
+        () -> AgentRuntime.getProcessRedactor().createForEntry());
   }
 
   public Task getTask() {
@@ -73,7 +86,13 @@ public final class RootTrace {
   }
 
   void emitEntry(Completion completion) {
-    entry.finish(new EventContent(withCompletion(operation, completion), List.of(), messages));
+    if (operation != null) {
+      entry.finish(new EventContent(withCompletion(operation, completion), List.of(), messages));
+    }
+  }
+
+  boolean isRecorded() {
+    return operation != null;
   }
 
   private static Operation withCompletion(Operation operation, Completion completion) {

@@ -2,6 +2,7 @@ package io.raceproof.agent.context;
 
 import io.raceproof.agent.context.Activation.Iteration;
 import io.raceproof.agent.context.Activation.Kind;
+import io.raceproof.agent.redact.Redactor;
 import io.raceproof.agent.site.SiteCapture;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.ConsumedValue;
@@ -144,15 +145,21 @@ public final class Tracer {
   /**
    * Starts a delivery's trace on this thread. It lasts until {@link #endIteration}, the next
    * delivery, or the end of the enclosing task or thread. In replay mode it blocks until admitted.
+   *
+   * @param redactor the result of {@link Redactor#createForEntry} that has redacted {@code
+   *     operation}
+   * @return false if recording is off or the memory budget refuses {@code operation}
    */
-  public static void startDelivery(
-      String endpoint, Operation operation, List<MessageLink> messages) {
+  public static boolean startDelivery(
+      String endpoint, Operation operation, List<MessageLink> messages, Redactor redactor) {
     Activation top = ThreadContext.getCurrent().top;
     top.endIteration();
     if (AgentRuntime.getBackend().isEnabled()) {
-      RootTrace delivery = RootTrace.start(endpoint, operation, messages);
+      RootTrace delivery = RootTrace.start(endpoint, operation, messages, () -> redactor);
       top.iteration = new Iteration(delivery.getTask(), delivery, null);
+      return delivery.isRecorded();
     }
+    return false;
   }
 
   /**

@@ -104,6 +104,8 @@ public final class Hooks {
           Hook.forBootstrap(
               "jdk-sockets",
               ROOT + "socket",
+              "io.netty.channel.",
+              "io.grpc.netty.shaded.io.netty.channel.",
               "sun.nio.ch.FileChannelImpl",
               "sun.nio.ch.NioSocketImpl",
               "sun.nio.ch.SocketChannelImpl",

@@ -3,6 +3,7 @@ package io.raceproof.agent.http;
 import io.raceproof.agent.redact.EntryCredentials;
 import io.raceproof.agent.redact.HeaderName;
 import io.raceproof.agent.redact.Redactor;
+import io.raceproof.payload.protobuf.SchemaResolver;
 import io.raceproof.protocol.clock.CausalContext;
 import io.raceproof.protocol.http.HttpHeader;
 import java.util.ArrayList;
@@ -29,6 +30,12 @@ public final class HeaderCapture {
   private long contentLength = -1;
   private boolean chunked;
   private boolean bodiesAtCaller;
+  private SchemaResolver detailResolver = SchemaResolver.NONE;
+
+  /** {@code resolver} finds the types of a gRPC status's details. */
+  public void setDetailResolver(SchemaResolver resolver) {
+    detailResolver = resolver;
+  }
 
   /** Adds a header. Those of the transport and of tracing are interpreted, but not recorded. */
   public void add(String name, String value) {
@@ -96,7 +103,7 @@ public final class HeaderCapture {
     List<HttpHeader> recorded = listRecordedHeaders();
     for (int index = 0; index < recorded.size(); index++) {
       HttpHeader header = recorded.get(index);
-      String redacted = redactor.redactHeader(header.name(), header.value());
+      String redacted = redactor.redactHeader(header.name(), header.value(), detailResolver);
       if (!redacted.equals(header.value())) {
         recorded.set(index, new HttpHeader(header.name(), redacted));
         if (source != null) {

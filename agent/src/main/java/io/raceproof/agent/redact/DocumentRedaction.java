@@ -10,6 +10,7 @@ import io.raceproof.payload.format.DocumentVisitor;
 import io.raceproof.payload.format.Edits;
 import io.raceproof.payload.format.EmbeddedDocuments;
 import io.raceproof.payload.format.EmbeddedDocuments.Range;
+import io.raceproof.payload.format.Envelopes;
 import io.raceproof.payload.format.Format;
 import io.raceproof.payload.format.NestingBudget;
 import io.raceproof.payload.token.Tokenizer;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * Redacts one value and the documents nested in it, in one pass. Its methods return the replacement
  * of a range, or null if nothing in it is replaced. Not thread-safe.
  */
-final class DocumentRedaction implements DocumentVisitor {
+final class DocumentRedaction implements DocumentVisitor, Envelopes.ContentRewriter {
   final Tokenizer tokenizer;
   final NameClassifier names;
   final EntryCredentials credentials;
@@ -65,6 +66,13 @@ final class DocumentRedaction implements DocumentVisitor {
 
   /** Redacts a value of any format, whose name has {@code sensitivity}. */
   byte @Nullable [] redactRange(Sensitivity sensitivity, byte[] text, int start, int end) {
+    byte[] message =
+        sensitivity.coversValue(text, start, end)
+            ? null
+            : Envelopes.rewriteEncodedMessage(text, start, end, this);
+    if (message != null) {
+      return message;
+    }
     if (sensitivity.compareTo(Sensitivity.LINK) < 0
         && InertValues.isInert(text, start, end)
         && !credentials.mayOccurIn(text, start, end)) {
@@ -80,7 +88,9 @@ final class DocumentRedaction implements DocumentVisitor {
     }
     // A password may look like a form.
     if (format == null || (format == Format.FORM && sensitivity.isSensitive())) {
-      return redactLines(sensitivity, text, start, end);
+      byte[] framed =
+          sensitivity.isSensitive() ? null : Envelopes.rewriteFramed(text, start, end, this);
+      return framed != null ? framed : redactLines(sensitivity, text, start, end);
     } else if (!budget.enterDocument(format, end - start)) {
       return new byte[0];
     }
@@ -160,6 +170,11 @@ final class DocumentRedaction implements DocumentVisitor {
     byte[] redacted = redactRange(sensitivity, text, start, end);
     budget.exitDocument();
     return redacted;
+  }
+
+  @Override
+  public byte @Nullable [] rewriteContent(byte[] text, int start, int end) {
+    return redactEmbedded(Sensitivity.NONE, text, start, end);
   }
 
   /** Redacts a JWT's claims, in which even a short token is a secret. */

@@ -44,12 +44,6 @@ public final class EntryCredentials {
 
   private volatile @Nullable OverflowFilter overflow;
 
-  /**
-   * If not null, this instance belongs to no entry and passes its credentials on. Without a {@code
-   * tokenizer}, it keeps none.
-   */
-  private final @Nullable FetchedCredentials fetched;
-
   private volatile List<Credential> credentials = List.of();
 
   private volatile SecretFilter filter = SecretFilter.EMPTY;
@@ -84,19 +78,11 @@ public final class EntryCredentials {
   EntryCredentials(String path, @Nullable Tokenizer tokenizer) {
     this.tokenizer = tokenizer;
     this.path = path;
-    fetched = null;
   }
 
   /** Creates an instance that forgets what exceeds its capacity. */
   EntryCredentials(String path) {
     this(path, null);
-  }
-
-  /** Creates an instance for work outside any entry. */
-  EntryCredentials(FetchedCredentials fetched, @Nullable Tokenizer tokenizer) {
-    this.fetched = fetched;
-    this.tokenizer = tokenizer;
-    path = "";
   }
 
   /** Adds the long parts of a header's {@code value} that differ in its redacted form. */
@@ -130,12 +116,6 @@ public final class EntryCredentials {
 
   /** Also adds the forms to which services decode or normalize the secret. */
   void addWithOtherForms(Credential credential) {
-    if (fetched != null) {
-      fetched.addCredential(credential);
-      if (tokenizer == null) {
-        return;
-      }
-    }
     addCredential(credential);
     byte[] secret = credential.secret.getBytes(ISO_8859_1);
     byte[] token = credential.token.getBytes(ISO_8859_1);

@@ -30,7 +30,6 @@ public final class Redactor {
 
   private final @Nullable Tokenizer tokenizer;
   private final NameClassifier names;
-  private final FetchedCredentials fetched;
   private final EntryCredentials credentials;
   private final boolean login;
   private final boolean forEntry;
@@ -44,8 +43,7 @@ public final class Redactor {
   private Redactor(List<String> configuredFields, @Nullable Tokenizer tokenizer) {
     this.tokenizer = tokenizer;
     names = new NameClassifier(configuredFields);
-    fetched = new FetchedCredentials();
-    credentials = new EntryCredentials(fetched, null);
+    credentials = EntryCredentials.NONE;
     login = false;
     forEntry = false;
   }
@@ -53,22 +51,17 @@ public final class Redactor {
   private Redactor(Redactor base, EntryCredentials credentials, boolean login) {
     tokenizer = base.tokenizer;
     names = base.names;
-    fetched = base.fetched;
     this.credentials = credentials;
     this.login = login;
     forEntry = true;
   }
 
   /**
-   * Returns a redactor for one delivery or job run. It replaces each credential that it has seen,
-   * or that was in {@code redactedMessage}, wherever that occurs.
+   * Returns a redactor for one delivery or job run. It replaces each credential that it has seen
+   * wherever that occurs.
    */
-  public Redactor createForEntry(Bytes redactedMessage) {
-    Redactor redactor = new Redactor(this, new EntryCredentials("", tokenizer), false);
-    fetched
-        .findCredentials(redactedMessage.unwrap())
-        .forEach(redactor.credentials::addWithOtherForms);
-    return redactor;
+  public Redactor createForEntry() {
+    return new Redactor(this, new EntryCredentials("", tokenizer), false);
   }
 
   /** As {@link #createForEntry}, for a request. {@code path} has no query. */
@@ -84,7 +77,7 @@ public final class Redactor {
 
   /** Returns a redactor that remembers a message's credentials: this one, if it is an entry's. */
   public Redactor scopeToMessage() {
-    return forEntry ? this : new Redactor(this, new EntryCredentials(fetched, tokenizer), false);
+    return forEntry ? this : createForEntry();
   }
 
   public EntryCredentials getCredentials() {
@@ -248,6 +241,17 @@ public final class Redactor {
 
   /** Returns the value to record for the header {@code name}. */
   public String redactHeader(String name, String value) {
+    return redactHeader(name, value, SchemaResolver.NONE);
+  }
+
+  /** {@code resolver} finds the types of a gRPC status's details. */
+  public String redactHeader(String name, String value, SchemaResolver resolver) {
+    return tokenizer != null && name.endsWith(BinaryMetadata.NAME_SUFFIX)
+        ? BinaryMetadata.redactValue(name, value, resolver, this)
+        : redactTextHeader(name, value);
+  }
+
+  String redactTextHeader(String name, String value) {
     if (tokenizer == null || name.equals(GrpcMapping.SCHEMA_HEADER)) {
       return value;
     }
@@ -274,7 +278,7 @@ public final class Redactor {
       return redactedField;
     }
     String text = new String(value, StandardCharsets.ISO_8859_1);
-    String redacted = redactHeader(name, text);
+    String redacted = redactTextHeader(name, text);
     credentials.addHeader(text, redacted, EntryCredentials.Source.DATA);
     return redacted.getBytes(StandardCharsets.ISO_8859_1);
   }

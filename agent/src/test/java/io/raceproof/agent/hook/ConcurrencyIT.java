@@ -17,6 +17,7 @@ import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Site;
 import io.raceproof.protocol.event.WorkerJobFrames;
+import io.raceproof.testsupport.KnownBug;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -87,6 +88,7 @@ class ConcurrencyIT {
         "queue-reference",
         "execute-after-signals",
         "delay-queue",
+        "delayed-wrapped-pool",
         "deque-ends",
         "transfer",
         "add-all",
@@ -117,6 +119,17 @@ class ConcurrencyIT {
     assertThat(precedes(findMark(idiom, "before"), inner)).isTrue();
     assertThat(precedes(inner, after)).isFalse();
     assertThat(precedes(after, inner)).isFalse();
+  }
+
+  @Test
+  @KnownBug("peeking-monitor")
+  void monitorTakesNoTaskFromAWorkerThatHasNeverPolled() throws Exception {
+    Event before = findMark("early-monitor", "before");
+    Event backlog =
+        app.waitForEvent(
+            event -> HttpApp.isHttpEvent(event, EventKind.ENTRY, "/mark/early-backlog"));
+
+    assertThat(backlog.position().traceId()).isNotEqualTo(before.position().traceId());
   }
 
   @Test

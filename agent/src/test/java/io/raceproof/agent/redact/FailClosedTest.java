@@ -11,7 +11,10 @@ import java.io.IOException;
 import java.io.ObjectInputStream;
 import java.io.ObjectOutputStream;
 import java.io.Serializable;
+import java.nio.ByteBuffer;
+import java.util.Base64;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -36,6 +39,52 @@ class FailClosedTest {
     assertThat(redactor.redactText(column + ",password\n5," + PASSWORD + "\n"))
         .startsWith(column + ",password\n5,")
         .doesNotContain(PASSWORD);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\0\0\0\0\7", "\0\0\0\0{", "\0\0\0\0\0\0\0\1A", "\1"})
+  void redactsADocumentAfterABinaryHeader(String header) {
+    String document = "{\"api_keys\":[\"" + PASSWORD + "\"]}";
+
+    assertThat(redactor.redactText(header + document))
+        .doesNotContain(PASSWORD)
+        .isEqualTo(header + redactor.redactText(document));
+  }
+
+  @Test
+  void redactsEachLengthPrefixedDocument() throws IOException {
+    ByteArrayOutputStream stream = new ByteArrayOutputStream();
+    try (ObjectOutputStream objects = new ObjectOutputStream(stream)) {
+      objects.writeObject(new Login(PASSWORD));
+    }
+    byte[] document = stream.toByteArray();
+    byte[] truncatedGzip = {0x1f, (byte) 0x8b, 8, 0};
+
+    assertThat(redactor.redactValue(encodeFrames(document, truncatedGzip, document)))
+        .isEqualTo(
+            encodeFrames(
+                redactor.redactValue(document), new byte[0], redactor.redactValue(document)));
+  }
+
+  private static byte[] encodeFrames(byte[]... documents) {
+    ByteArrayOutputStream frames = new ByteArrayOutputStream();
+    for (byte[] document : documents) {
+      frames.writeBytes(ByteBuffer.allocate(Integer.BYTES).putInt(document.length).array());
+      frames.writeBytes(document);
+    }
+    return frames.toByteArray();
+  }
+
+  @Test
+  void redactsProtocolBuffersInsideBase64AndHexadecimal() {
+    byte[] message = "\10\3\22\17ann@example.com".getBytes(UTF_8);
+    byte[] expected = redactor.redactValue(message);
+
+    assertThat(expected).isNotEqualTo(message);
+    assertThat(redactor.redactValue(Base64.getEncoder().encode(message)))
+        .isEqualTo(Base64.getEncoder().encode(expected));
+    assertThat(redactor.redactText(HexFormat.of().formatHex(message)))
+        .isEqualTo(HexFormat.of().formatHex(expected));
   }
 
   @Test

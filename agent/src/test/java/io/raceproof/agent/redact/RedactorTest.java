@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.json.Json;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -217,7 +216,7 @@ class RedactorTest {
   void aTokenColumnHasTheHeadersTokenThroughoutItsEntry() {
     String secret = "0123456789abcdefXYZ";
     String token = redactor.redactHeader("x-api-key", secret);
-    Redactor scoped = redactor.createForEntry(Bytes.EMPTY);
+    Redactor scoped = redactor.createForEntry();
 
     assertThat(scoped.redactField("token", secret.getBytes(UTF_8)))
         .asString(UTF_8)
@@ -229,9 +228,10 @@ class RedactorTest {
   @Test
   void aDeliveryReplacesTheCredentialsOfItsMessage() {
     String secret = "0123456789abcdefXYZ";
-    Bytes message = Bytes.ofUtf8(redactor.redactText("{\"token\":\"" + secret + "\"}"));
+    Redactor delivery = redactor.createForEntry();
+    delivery.scopeToMessage().redactText("{\"token\":\"" + secret + "\"}");
 
-    assertThat(redactor.createForEntry(message).redactText("session:" + secret))
+    assertThat(delivery.redactText("session:" + secret))
         .isEqualTo("session:" + redactor.redactHeader("x-api-key", secret));
   }
 
@@ -242,7 +242,7 @@ class RedactorTest {
             .mapToObj(index -> "{\"token\":\"topsecretvalue" + index + "\"}")
             .collect(Collectors.joining(","));
 
-    assertThat(redactor.createForEntry(Bytes.EMPTY).redactText(rows))
+    assertThat(redactor.createForEntry().redactText(rows))
         .hasSameSizeAs(rows)
         .doesNotContain("topsecretvalue");
   }

@@ -23,22 +23,33 @@ public final class HexadecimalFormat {
             < 0) {
       return false;
     }
+    byte[] content = tryDecodeText(text, start, end);
+    return content != null && Format.isWholeDocument(content);
+  }
+
+  /** The range has an even length. Returns null if it has a character that is no digit. */
+  static byte @Nullable [] tryDecodeText(byte[] text, int start, int end) {
     for (int index = start; index < end; index++) {
       if (!HexFormat.isHexDigit(text[index])) {
-        return false;
+        return null;
       }
     }
-    return Format.isWholeDocument(decodeText(text, start, end));
+    return decodeText(text, start, end);
   }
 
   static byte @Nullable [] visitDocument(byte[] text, int start, int end, DocumentVisitor visitor) {
     byte[] content = decodeText(text, start, end);
     byte[] replacement = visitor.visitValue(ValueType.STRING, content, 0, content.length);
+    return replacement == null ? null : encodeLike(replacement, text, start, end);
+  }
+
+  /** Encodes {@code content} in the letter case of {@code text[start, end)}. */
+  static byte[] encodeLike(byte[] content, byte[] text, int start, int end) {
     HexFormat format =
         Ascii.findAny(text, start, end, "ABCDEF") < end
             ? HexFormat.of().withUpperCase()
             : HexFormat.of();
-    return replacement == null ? null : format.formatHex(replacement).getBytes(ISO_8859_1);
+    return format.formatHex(content).getBytes(ISO_8859_1);
   }
 
   private static byte[] decodeText(byte[] text, int start, int end) {

@@ -153,7 +153,7 @@ final class SecretScanner {
   }
 
   private Redactor createRedactor() {
-    return baseRedactor.createForEntry(Bytes.EMPTY);
+    return baseRedactor.createForEntry();
   }
 
   /** Also adds the spellings in which a report quotes a JSON string. */

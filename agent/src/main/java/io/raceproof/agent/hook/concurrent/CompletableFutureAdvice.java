@@ -10,7 +10,8 @@ import io.raceproof.agent.weave.Advice.Before;
 import io.raceproof.agent.weave.Advice.Field;
 import io.raceproof.agent.weave.Advice.Return;
 import io.raceproof.agent.weave.Advice.This;
-import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ScheduledExecutorService;
 
 /** Runs each stage's function as a task forked where the stage was declared. */
 final class CompletableFutureAdvice {
@@ -139,10 +140,11 @@ final class CompletableFutureAdvice {
   /** A pool's queue and an application's executor must get the command itself. */
   @Before(type = FUTURE + "$DelayedExecutor", method = "execute", replaceArgument = 0)
   static Object wrapDelayed(@Field("executor") Object executor, @Argument(0) Runnable command) {
-    boolean visible =
-        executor.getClass().getClassLoader() != null
-            || executor.getClass() == ThreadPoolExecutor.class;
-    if (!visible) {
+    boolean hidesCommand =
+        executor instanceof ForkJoinPool
+            || executor instanceof ScheduledExecutorService
+            || executor.getClass().getName().endsWith("ThreadPerTaskExecutor");
+    if (hidesCommand && executor.getClass().getClassLoader() == null) {
       return Forked.wrapUnary(command);
     }
     ExecutorAdvice.forkCommand(command);

@@ -4,7 +4,9 @@ import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.EnumDescriptor;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Descriptors.FileDescriptor;
 import com.google.protobuf.Message;
+import io.raceproof.agent.hook.protobuf.LoadedFiles;
 import io.raceproof.payload.protobuf.MessageSchema;
 import io.raceproof.payload.protobuf.MessageSchema.Kind;
 import io.raceproof.payload.protobuf.MessageSchema.Member;
@@ -12,6 +14,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a schema from the descriptors in generated classes, nearest types first. Used once. */
@@ -39,7 +42,7 @@ final class DescriptorReader {
   private Map<Integer, Member> readMembers(Object descriptor) {
     Map<Integer, Member> members = new LinkedHashMap<>();
     if (descriptor instanceof Descriptor message) {
-      for (FieldDescriptor field : message.getFields()) {
+      for (FieldDescriptor field : listFields(message)) {
         members.put(
             field.getNumber(),
             new Member(field.getName(), getKind(field), findTypeIndex(field), field.isRepeated()));
@@ -50,6 +53,27 @@ final class DescriptorReader {
       }
     }
     return members;
+  }
+
+  /** Includes the extensions in the message's own file and in those loaded so far. */
+  private static List<FieldDescriptor> listFields(Descriptor message) {
+    if (!message.isExtendable()) {
+      return message.getFields();
+    }
+    Stream<FieldDescriptor> extensions =
+        Stream.concat(
+                Stream.of(message.getFile()), LoadedFiles.listFiles(FileDescriptor.class).stream())
+            .flatMap(file -> streamExtensions(file.getExtensions(), file.getMessageTypes()))
+            .filter(extension -> extension.getContainingType().equals(message));
+    return Stream.concat(message.getFields().stream(), extensions).toList();
+  }
+
+  private static Stream<FieldDescriptor> streamExtensions(
+      List<FieldDescriptor> declared, List<Descriptor> types) {
+    return Stream.concat(
+        declared.stream(),
+        types.stream()
+            .flatMap(type -> streamExtensions(type.getExtensions(), type.getNestedTypes())));
   }
 
   private int findTypeIndex(FieldDescriptor field) {

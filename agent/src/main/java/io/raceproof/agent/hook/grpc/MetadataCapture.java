@@ -7,6 +7,7 @@ import io.grpc.Status;
 import io.raceproof.agent.http.HeaderCapture;
 import io.raceproof.agent.http.RequestHead;
 import io.raceproof.payload.protobuf.GrpcMapping;
+import io.raceproof.payload.protobuf.MessageSchema;
 import io.raceproof.protocol.clock.CausalContext;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
@@ -50,6 +51,15 @@ final class MetadataCapture {
       capture.add(GrpcMapping.MESSAGE_HEADER, encodeDescription(description));
     }
     addMetadata(capture, GrpcMapping.TRAILER_PREFIX, trailers);
+    capture.setDetailResolver(MetadataCapture::findDetailSchema);
+  }
+
+  private static @Nullable MessageSchema findDetailSchema(String typeName) {
+    try {
+      return LoadedTypes.findSchema(typeName);
+    } catch (NoClassDefFoundError liteRuntime) {
+      return MessageSchema.UNKNOWN;
+    }
   }
 
   private static void addMetadata(HeaderCapture capture, String prefix, Metadata metadata) {

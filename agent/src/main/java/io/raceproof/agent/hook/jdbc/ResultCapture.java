@@ -79,7 +79,9 @@ final class ResultCapture {
             ? requireNonNullElse(partial.getLargeUpdateCounts(), new long[0])
             : listUpdateCounts(returned);
     SqlResult keys =
-        failure == null && first.model().kind().isInsert() ? copyGeneratedKeys() : first.result();
+        failure == null && first.model().kind().isInsert()
+            ? copyGeneratedKeys(counts)
+            : first.result();
     List<Execution> executions = new ArrayList<>();
     for (int index = 0; index < expected.size(); index++) {
       long count = index < counts.length ? counts[index] : Statement.EXECUTE_FAILED;
@@ -117,7 +119,12 @@ final class ResultCapture {
         };
   }
 
-  private SqlResult copyGeneratedKeys() throws ReflectiveOperationException {
+  private SqlResult copyGeneratedKeys(long[] updateCounts) throws ReflectiveOperationException {
+    // The drivers of MySQL and MariaDB allocate one row for each key on demand.
+    if (Arrays.stream(updateCounts).filter(count -> count > 0).sum() > MAX_ROW_COUNT
+        && !source.getClass().getName().startsWith("org.postgresql.")) {
+      return SqlResult.ofUpdateCount(0);
+    }
     try {
       return copyRows(source.getGeneratedKeys());
     } catch (SQLException notRequested) {

@@ -3,6 +3,7 @@ package io.raceproof.agent.hook.kafka;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.context.Tracer;
 import io.raceproof.agent.memory.AttachmentTable;
+import io.raceproof.agent.redact.Redactor;
 import io.raceproof.agent.site.SiteCapture;
 import io.raceproof.agent.util.WeakIdentityMap;
 import io.raceproof.protocol.event.Completion;
@@ -111,14 +112,17 @@ final class ConsumerState {
       Tracer.endIteration();
       return;
     }
-    delivered.replaceAll(record -> Records.redactRecord(record, AgentRuntime.getProcessRedactor()));
-    currentRecords = delivered;
+    Redactor redactor = AgentRuntime.getProcessRedactor().createForEntry();
+    delivered.replaceAll(record -> Records.redactRecord(record, redactor));
     KafkaOperation delivery = new KafkaOperation(KafkaOperation.Type.DELIVERY, identity, delivered);
     String endpoint =
         "CONSUME "
             + KeyPattern.inferPattern(delivered.get(0).topic())
             + (identity.group().isEmpty() ? "" : " (" + identity.group() + ")");
-    Tracer.startDelivery(endpoint, delivery.toOperation(Completion.REPLIED), delivery.listLinks());
+    boolean recorded =
+        Tracer.startDelivery(
+            endpoint, delivery.toOperation(Completion.REPLIED), delivery.listLinks(), redactor);
+    currentRecords = recorded ? delivered : List.of();
   }
 
   /**

@@ -33,6 +33,11 @@ final class Messages {
     return queue.isEmpty() ? "amq.gen-{}" : GENERATED_NAME.matcher(queue).replaceAll("{}");
   }
 
+  /** The name of a queue or exchange is mostly a constant, so none of its words names a secret. */
+  static String redactName(String name, Redactor redactor) {
+    return Bytes.wrap(redactor.redactScript(Bytes.ofUtf8(name).unwrap())).toUtf8();
+  }
+
   /** Returns a redacted copy. */
   static RabbitMessage copyMessage(
       String exchange,
@@ -67,7 +72,7 @@ final class Messages {
           redacted.builder().headers(redactTable("", redacted.getHeaders(), redactor)).build();
     }
     return new RabbitMessage(
-        exchange,
+        redactName(exchange, redactor),
         redactor.redactText(routingKey),
         Bytes.wrap(redacted.toFrame(0, 0).getPayload()),
         redactedBody);

@@ -7,6 +7,7 @@ import com.rabbitmq.client.ShutdownSignalException;
 import io.raceproof.agent.context.Activation;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.context.Tracer;
+import io.raceproof.agent.redact.Redactor;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.stores.rabbitmq.model.RabbitOperation;
 import java.io.IOException;
@@ -22,7 +23,8 @@ final class TracedConsumer implements Consumer {
 
   TracedConsumer(ChannelState channel, String queue, boolean autoAck, Consumer delegate) {
     this.channel = channel;
-    this.queue = Messages.generalizeQueue(queue);
+    this.queue =
+        Messages.redactName(Messages.generalizeQueue(queue), AgentRuntime.getProcessRedactor());
     this.autoAck = autoAck;
     this.delegate = delegate;
   }
@@ -69,6 +71,7 @@ final class TracedConsumer implements Consumer {
         Tracer.endIteration();
         return;
       }
+      Redactor redactor = AgentRuntime.getProcessRedactor().createForEntry();
       RabbitOperation delivery =
           new RabbitOperation(
               envelope.isRedeliver()
@@ -77,16 +80,15 @@ final class TracedConsumer implements Consumer {
               channel.getId(),
               List.of(queue),
               Messages.copyMessage(
-                  envelope.getExchange(),
-                  envelope.getRoutingKey(),
-                  properties,
-                  body,
-                  AgentRuntime.getRedactor()));
+                  envelope.getExchange(), envelope.getRoutingKey(), properties, body, redactor));
       if (!autoAck) {
         channel.addUnacknowledged(envelope.getDeliveryTag(), delivery);
       }
       Tracer.startDelivery(
-          "CONSUME " + queue, delivery.toOperation(Completion.REPLIED), delivery.listLinks());
+          "CONSUME " + queue,
+          delivery.toOperation(Completion.REPLIED),
+          delivery.listLinks(),
+          redactor);
     } catch (IOException | RuntimeException | Error failure) {
       AgentRuntime.getBackend().reportFailure("rabbitmq", failure);
     }

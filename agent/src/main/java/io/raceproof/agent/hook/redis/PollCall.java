@@ -1,7 +1,9 @@
 package io.raceproof.agent.hook.redis;
 
+import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.context.Command;
 import io.raceproof.agent.context.Tracer;
+import io.raceproof.agent.redact.Redactor;
 import io.raceproof.payload.DisplayText;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.KeyPattern;
@@ -59,9 +61,12 @@ final class PollCall implements RedisCall {
     PollCall call = anyPollStarted ? LATEST.get() : null;
     RedisValue reply = call == null ? null : call.undeliveredReply.getAndSet(null);
     if (call != null && reply != null) {
+      Redactor redactor = AgentRuntime.getProcessRedactor().createForEntry();
       startDelivery(
           call.endpoint,
-          new RedisDelivery(call.poll, new RedisRedaction().redactValue(reply), call.jobName));
+          new RedisDelivery(
+              call.poll, new RedisRedaction(redactor).redactValue(reply), call.jobName),
+          redactor);
     }
   }
 
@@ -91,14 +96,15 @@ final class PollCall implements RedisCall {
   @Override
   public void failCall(Completion completion) {}
 
-  static void startDelivery(RedisEndpoint endpoint, RedisDelivery delivery) {
+  static void startDelivery(RedisEndpoint endpoint, RedisDelivery delivery, Redactor redactor) {
     List<RedisPoll.Message> messages = delivery.getMessages();
     if (!messages.isEmpty()) {
       String queue = KeyPattern.inferPattern(DisplayText.escapeBytes(messages.get(0).key()));
       Tracer.startDelivery(
           "CONSUME " + queue,
           endpoint.createOperation(delivery.toBytes(), Completion.REPLIED),
-          delivery.getMessageLinks());
+          delivery.getMessageLinks(),
+          redactor);
     }
   }
 }

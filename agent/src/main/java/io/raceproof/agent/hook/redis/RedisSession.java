@@ -5,6 +5,7 @@ import io.raceproof.agent.context.Backend;
 import io.raceproof.agent.context.QueuedOperations;
 import io.raceproof.agent.context.Task;
 import io.raceproof.agent.context.Tracer;
+import io.raceproof.agent.redact.Redactor;
 import io.raceproof.protocol.batch.Gap;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Site;
@@ -347,11 +348,13 @@ public final class RedisSession {
     if (source == null || Tracer.isInsideEntry()) {
       return true;
     }
-    RedisRedaction redaction = new RedisRedaction();
+    Redactor redactor = AgentRuntime.getProcessRedactor().createForEntry();
+    RedisRedaction redaction = new RedisRedaction(redactor);
     PollCall.startDelivery(
         source,
         RedisDelivery.ofPush(
-            redaction.redactBytes(null, channel), redaction.redactBytes(null, message)));
+            redaction.redactBytes(null, channel), redaction.redactBytes(null, message)),
+        redactor);
     Task task = Tracer.getCurrentTask();
     return task == null || task.getTraceId() != ReplayEnvironment.DISCARDED_TRACE_ID;
   }

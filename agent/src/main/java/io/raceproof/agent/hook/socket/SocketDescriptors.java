@@ -21,17 +21,17 @@ final class SocketDescriptors {
 
   private SocketDescriptors() {}
 
-  /** Sends what the halt would: a reset if {@code SO_LINGER} is 0, and else an end of stream. */
   static void endConnection(Object socket) {
-    runIfOpen(
-        socket,
-        descriptor -> {
-          if (getLingerSeconds(descriptor) == 0) {
-            releaseSocket(descriptor);
-          } else {
-            shutDownSocket(descriptor, SHUT_WR);
-          }
-        });
+    runIfOpen(socket, SocketDescriptors::endConnectedSocket);
+  }
+
+  /** Sends what the halt would: a reset if {@code SO_LINGER} is 0, and else an end of stream. */
+  static void endConnectedSocket(FileDescriptor descriptor) {
+    if (getLingerSeconds(descriptor) == 0) {
+      releaseSocket(descriptor);
+    } else {
+      shutDownSocket(descriptor, SHUT_WR);
+    }
   }
 
   static void endListener(Object listener) {
@@ -66,7 +66,7 @@ final class SocketDescriptors {
   }
 
   /** Closes the socket with {@code dup2}, which keeps the descriptor's number allocated. */
-  private static void releaseSocket(FileDescriptor descriptor) {
+  static void releaseSocket(FileDescriptor descriptor) {
     // A blocked read or accept would keep the socket open. The peer does not see this shutdown.
     shutDownSocket(descriptor, SHUT_RD);
     JdkInternals.invokeMethod(findPreClose(), null, descriptor);

@@ -14,7 +14,7 @@ class RecordsTest {
   @ParameterizedTest
   @CsvSource({"password, Xq7Lm2Vt", "x-api-key, Xq7Lm2Vt9RwXq7Lm", "x-auth, Xq7Lm2Vt9RwXq7Lm"})
   void replacesAHeadersSecretInTheFetchedRecordAndItsDelivery(String name, String secret) {
-    Redactor redactor = Redactor.createObserved(List.of(), value -> {});
+    Redactor redactor = Redactor.createObserved(List.of(), value -> {}).createForEntry();
     KafkaRecord record =
         new KafkaRecord(
             "mail",
@@ -30,7 +30,6 @@ class RecordsTest {
     assertThat(token.toUtf8()).isNotEqualTo(secret);
     assertThat(redacted.key()).isEqualTo(token);
     assertThat(body.toUtf8()).isEqualTo("{\"link\":\"/go/" + token.toUtf8() + "\"}");
-    assertThat(redactor.createForEntry(body).redactText("sent:" + secret))
-        .isEqualTo("sent:" + token.toUtf8());
+    assertThat(redactor.redactText("sent:" + secret)).isEqualTo("sent:" + token.toUtf8());
   }
 }

@@ -1,0 +1,1 @@
+../host/harness.py
