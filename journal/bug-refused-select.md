@@ -7,5 +7,6 @@
   accepted the index. So the seed hints carry the refused index, and the sandbox refuses it too.
 - **Second fix.** The clients' tester showed two more forms. A `SELECT` inside `MULTI` now gets its reply from `EXEC`, and `DISCARD` undoes it. A pipeline of refusals restores the last accepted database.
 - **Cost.** Commands that were pipelined behind a refused `SELECT` leave a gap. So does a transaction that contains a `SELECT`, whose replies were paired with the wrong commands before.
-- **Still open.** The sandbox learns the refused index only at its first run. A connection that selects it during start-up stays in that database, and the race is `inconclusive` (`open/startup-select`).
-- **Test.** `RedisClientIT.identifiesTheDatabaseByAddress`, and the group `tasks/refused-select`.
+- **Third fix** (`startup-select`). The sandbox learned the refused index only at its first run, so a connection that selected it during start-up stayed in that database.
+  The private store now reads the hints before the services start. The agent keeps the index per server, since the recorded request may use another connection of the pool.
+- **Test.** `RedisClientIT.identifiesTheDatabaseByAddress`, `RedisEndpointTest`, `RedisStoreTest.refusesADatabaseAsProductionDidBeforeTheFirstRun`, and the groups `tasks/refused-select` and `tasks/startup-select`.

@@ -25,12 +25,14 @@ final class RedisEndpoint {
   private final Bytes encodedHints;
   private volatile CachedStore cachedStore = new CachedStore("", "");
 
-  RedisEndpoint(InetSocketAddress address, int database, int refusedDatabase) {
+  RedisEndpoint(InetSocketAddress address, int database) {
     this.address = address;
     this.database = database;
     String name = address.getHostString();
     String host = address.isUnresolved() ? name : address.getAddress().getHostAddress();
     boolean loopback = !address.isUnresolved() && address.getAddress().isLoopbackAddress();
+    String hostAndPort = host + ":" + address.getPort();
+    server = ServerIdentity.of(hostAndPort);
     hints =
         new RedisSeedHints(
             name.equals(host) ? "" : name,
@@ -38,10 +40,15 @@ final class RedisEndpoint {
             RedisValue.Nil.INSTANCE,
             loopback ? LocalNetwork.ID : 0,
             0,
-            host + ":" + address.getPort(),
-            refusedDatabase);
+            hostAndPort,
+            server.getRefusedDatabase());
     encodedHints = hints.toBytes();
-    server = ServerIdentity.of(hints.address());
+  }
+
+  /** Returns this endpoint, or a copy whose hints include another connection's refused SELECT. */
+  RedisEndpoint refreshHints() {
+    int refusedDatabase = server.getRefusedDatabase();
+    return refusedDatabase == hints.refusedDatabase() ? this : new RedisEndpoint(address, database);
   }
 
   InetSocketAddress getAddress() {

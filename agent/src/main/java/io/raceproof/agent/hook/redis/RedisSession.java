@@ -36,7 +36,6 @@ public final class RedisSession {
 
   private @Nullable RedisEndpoint endpoint;
   private int database;
-  private int refusedDatabase;
   private @Nullable QueuedOperations<RedisCommand> queuedCommands;
   private @Nullable QueuedOperations<Bytes> watchedKeys;
   private List<Bytes> credentials = List.of();
@@ -61,7 +60,7 @@ public final class RedisSession {
 
   public synchronized void setAddress(@Nullable SocketAddress address) {
     if (address instanceof InetSocketAddress inet) {
-      endpoint = new RedisEndpoint(inet, database, refusedDatabase);
+      endpoint = new RedisEndpoint(inet, database);
       route = null;
     }
   }
@@ -162,6 +161,7 @@ public final class RedisSession {
         return endSelectingTransaction(command, request);
       }
       requestCommandIndex = request == null ? requestCommandIndex : commandCount;
+      endpoint = endpoint == null ? null : endpoint.refreshHints();
       target = endpoint;
       probeRoute = findRoute();
     }
@@ -196,9 +196,8 @@ public final class RedisSession {
             message -> {
               synchronized (this) {
                 if ((message.contains("out of range") || message.contains("cluster mode"))
-                    && assumedDatabase > 0
-                    && (refusedDatabase == 0 || assumedDatabase < refusedDatabase)) {
-                  refusedDatabase = assumedDatabase;
+                    && endpoint != null) {
+                  endpoint.getServer().addRefusedDatabase(assumedDatabase);
                 }
                 if (assumedDatabase != previousDatabase && requestCommandIndex > commandIndex) {
                   // The commands since then were recorded for another database.

@@ -47,6 +47,7 @@ final class ServerIdentity {
   private volatile @Nullable SentProbe latestProbe;
   private volatile @Nullable ClusterSlots cluster;
   private volatile boolean clusterProbed;
+  private volatile int refusedDatabase;
 
   private record SentProbe(ProbeConnection connection, Probe probe) {}
 
@@ -60,6 +61,17 @@ final class ServerIdentity {
       BY_ADDRESS.clear();
     }
     return BY_ADDRESS.computeIfAbsent(address, ServerIdentity::new);
+  }
+
+  /** Returns the lowest index that the server has refused to select, or 0 if there is none. */
+  int getRefusedDatabase() {
+    return refusedDatabase;
+  }
+
+  synchronized void addRefusedDatabase(int index) {
+    if (index > 0 && (refusedDatabase == 0 || index < refusedDatabase)) {
+      refusedDatabase = index;
+    }
   }
 
   /** Returns the latest replication id, or the address if there is none. */

@@ -58,14 +58,23 @@ final class CommandRewriter {
     this.queues = queues;
   }
 
-  synchronized void beginRun(List<RedisEvent> replayed) {
-    recordedChoices.clear();
+  synchronized void addRefusedDatabase(int index) {
+    refusedDatabase = index > 0 ? Math.min(index, refusedDatabase) : refusedDatabase;
+  }
+
+  /** Ignores a refusal that {@code recorded} contradicts, as after a change of the server. */
+  synchronized void setRefusedDatabase(List<RedisEvent> recorded) {
+    int highestUsedDatabase = recorded.stream().mapToInt(RedisEvent::database).max().orElse(0);
     refusedDatabase =
-        replayed.stream()
+        recorded.stream()
             .mapToLong(event -> event.hints().refusedDatabase())
-            .filter(index -> index > 0)
+            .filter(index -> index > highestUsedDatabase)
             .min()
             .orElse(Long.MAX_VALUE);
+  }
+
+  synchronized void beginRun(List<RedisEvent> replayed) {
+    recordedChoices.clear();
     tickMicros = 1;
     elapsedMicros = 0;
     prepareChoice("", null);

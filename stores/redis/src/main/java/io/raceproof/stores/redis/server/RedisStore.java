@@ -20,6 +20,7 @@ import io.raceproof.stores.redis.model.RedisDelivery;
 import io.raceproof.stores.redis.model.RedisIdentity;
 import io.raceproof.stores.redis.model.RedisPoll;
 import io.raceproof.stores.redis.model.RedisRequest;
+import io.raceproof.stores.redis.model.RedisSeedHints;
 import io.raceproof.stores.redis.model.RedisValue;
 import io.raceproof.stores.redis.model.RedissonCommands;
 import java.io.IOException;
@@ -68,6 +69,12 @@ final class RedisStore implements PrivateStore, PrivateBroker {
     return proxy.getPort();
   }
 
+  /** A service's start-up code may send a SELECT before the first run. */
+  @Override
+  public void prepareOperation(Operation operation) {
+    rewriter.addRefusedDatabase(RedisSeedHints.fromBytes(operation.seedHints()).refusedDatabase());
+  }
+
   @Override
   public Seed deriveSeed(List<Event> events, Predicate<Event> replayed) {
     if (snapshotKeys.size() > MAX_REMEMBERED_KEY_COUNT) {
@@ -75,7 +82,8 @@ final class RedisStore implements PrivateStore, PrivateBroker {
     }
     List<RedisEvent> selected = new ArrayList<>();
     List<RedisEvent> others = new ArrayList<>();
-    for (RedisEvent command : RedisEvent.decodeCommands(events)) {
+    List<RedisEvent> commands = RedisEvent.decodeCommands(events);
+    for (RedisEvent command : commands) {
       command.hints().scripts().forEach(scripts::addBody);
       (replayed.test(command.event()) ? selected : others).add(command);
     }
@@ -83,6 +91,7 @@ final class RedisStore implements PrivateStore, PrivateBroker {
     return new Seed() {
       @Override
       public void resetStores() throws IOException {
+        rewriter.setRefusedDatabase(commands);
         loadSeed(images, selected);
       }
 

@@ -47,6 +47,7 @@ final class RecordingClient implements Closeable {
   private final List<Event> events = new ArrayList<>();
   private long traceId = 1;
   private int networkId;
+  private int refusedDatabase;
   private long nowMicros = START_MILLIS * 1000;
 
   RecordingClient(StoreSet stores) throws IOException {
@@ -72,6 +73,10 @@ final class RecordingClient implements Closeable {
 
   void switchNetwork(int id) {
     networkId = id;
+  }
+
+  void setRefusedDatabase(int index) {
+    refusedDatabase = index;
   }
 
   void advanceClock(Duration duration) {
@@ -104,7 +109,7 @@ final class RecordingClient implements Closeable {
             networkId,
             ttlProbe == null ? 0 : Math.max(0, sendCommand(ttlProbe).asLong()),
             "",
-            0);
+            refusedDatabase);
     if (request.transaction()) {
       sendCommand("MULTI");
       for (RedisCommand command : request.commands()) {

@@ -94,6 +94,17 @@ class RedisStoreTest {
   }
 
   @Test
+  void refusesADatabaseAsProductionDidBeforeTheFirstRun() throws IOException {
+    client.setRefusedDatabase(20);
+    client.recordCommand("GET stock");
+
+    stores.deriveSeed(client.takeTraces(), event -> true);
+
+    assertThat(client.sendCommand("SELECT 20")).contains("out of range");
+    assertThat(client.sendCommand("SELECT 19")).isEqualTo("OK");
+  }
+
+  @Test
   void forwardsValuesLargerThanTheSocketBuffers() throws IOException {
     String value = "0123456789abcdef".repeat(1 << 19);
 
