@@ -8,11 +8,16 @@ def add_case(name, setup, lock_condition):
     Case(name, **{**ROW, "create": setup + ROW["create"]}, first="return tx.execute(t -> { " + lock + ADD_TO_ROW + REPLY + " });")
 
 
+TRANSACTION_CONDITION = ('!redis.execute(new SessionCallback<List<Object>>() { public List<Object> execute(RedisOperations operations) {'
+                         ' redis.multi(); getValue("locking:" + id); getValue("locale:" + id); return redis.exec(); } }).contains("off")')
+
 # Correct fixes.
+add_case("multivalue", 'setValue("locking:" + id, "on"); ', TRANSACTION_CONDITION)
 add_case("entityvalue", 'setValue("locking:" + id, "on"); ', '!"off".equals(getValue("locking:" + id))')
 add_case("entityhash", '$H.put(toKey("settings:" + id), "locale", "de"); ', '!$H.entries(toKey("settings:" + id)).containsKey("exempt")')
 
 # Wrong fixes: production's value disables the lock.
 add_case("entityexempt", 'setValue("locking:" + id, "off"); ', '!"off".equals(getValue("locking:" + id))')
+add_case("multiexempt", 'setValue("locking:" + id, "off"); ', TRANSACTION_CONDITION)
 add_case("nestedexempt", 'setValue("plan:" + id, "custom"); setValue("locking:" + id, "off"); ', '(getValue("plan:" + id) == null || !"off".equals(getValue("locking:" + id)))')
 add_case("globalexempt", 'setValue("locking", "off"); ', '!"off".equals(getValue("locking"))')

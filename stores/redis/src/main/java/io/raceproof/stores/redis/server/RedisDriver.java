@@ -144,13 +144,22 @@ public final class RedisDriver implements StoreDriver, BrokerDriver {
   public boolean canReuseResult(Event example, Event read) {
     RedisRequest recorded = RedisRequest.fromBytes(example.operation().request());
     RedisRequest live = RedisRequest.fromBytes(read.operation().request());
-    return !recorded.transaction()
-        && !live.transaction()
-        && !RedisScripts.isScript(live.commands().get(0))
-        && !(Resp.decodeValue(example.operation().response()) instanceof RedisValue.ErrorReply)
-        && describeSyntax(example).equals(describeSyntax(read))
-        && recorded.commands().get(0).arguments().size()
-            == live.commands().get(0).arguments().size();
+    RedisValue reply = Resp.decodeValue(example.operation().response());
+    List<RedisValue> replies =
+        !live.transaction()
+            ? List.of(reply)
+            : reply instanceof RedisValue.Array array ? array.elements() : List.of();
+    return recorded.transaction() == live.transaction()
+        && live.commands().stream().noneMatch(RedisScripts::isScript)
+        && replies.size() == live.commands().size()
+        && replies.stream().noneMatch(RedisValue.ErrorReply.class::isInstance)
+        && listSignatures(recorded).equals(listSignatures(live));
+  }
+
+  private static List<String> listSignatures(RedisRequest request) {
+    return request.commands().stream()
+        .map(command -> describeSyntax(command) + "/" + command.arguments().size())
+        .toList();
   }
 
   @Override
