@@ -12,6 +12,6 @@
 | A worker that peeks, works and removes | Only the removal continued the task | An idle worker takes the task at its first operation or sleep after the peek |
 | Netty's `DefaultEventExecutor` | It had no hook | A hook. The first attempt threw into the service, because Netty calls any wrapper that is a `Callable` |
 
-- **Not attempted.** A scheduled job that also does other work or gathers elements, a job on Netty's scheduler, and a loop that compares the clock with a deadline. The group `open/task-forms` shows them.
+- **Other forms.** See [polling-job-forms](bug-polling-job-forms.md).
 - **Cost.** One more site hash for each operation of a task that a job polled, and two more waits for quiescence in each step of its replay.
 - **Test.** The groups `tasks/libraries`, `tasks/forms` and `tasks/polling-jobs`, and `ConcurrencyIT.siteNamesTheJobThatPolledItsTask`.

@@ -84,6 +84,7 @@ public final class QueueBatchCalls {
   private static void receiveBatch(Queue<?> queue, List<?> batch) {
     HandOffs handOffs = QueueCalls.findHandOffs(queue);
     if (batch.isEmpty()) {
+      Loops.markLongLivedWorker();
       AgentRuntime.getBackend().addQueuePoller(queue);
     } else if (batch.size() == 1 && handOffs != null && Loops.isAwaitingBatch()) {
       Loops.receiveDrainedElement(handOffs.take(batch.get(0)));

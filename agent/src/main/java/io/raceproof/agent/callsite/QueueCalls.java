@@ -76,6 +76,7 @@ public final class QueueCalls {
           PeekedElement.observeHead(handOffs, head, isMonitor);
         }
         if (head == null && !isMonitor) {
+          Loops.markLongLivedWorker();
           AgentRuntime.getBackend().addQueuePoller(queue);
         }
       }
@@ -194,7 +195,7 @@ public final class QueueCalls {
   }
 
   static void beginPoll(Queue<?> queue) {
-    beginWait(queue);
+    beginRemoval(queue);
     if (isConcurrent(queue) && !(queue instanceof BlockingQueue)) {
       PolledQueues.getCurrent().addQueue(queue);
     }
@@ -202,12 +203,18 @@ public final class QueueCalls {
 
   static <E> @Nullable E finishPoll(Queue<E> queue, @Nullable E element) {
     if (element == null && isConcurrent(queue)) {
+      Loops.markLongLivedWorker();
       AgentRuntime.getBackend().addQueuePoller(queue);
     }
     return receiveElement(queue, element);
   }
 
   static void beginWait(Queue<?> queue) {
+    Loops.markLongLivedWorker();
+    beginRemoval(queue);
+  }
+
+  private static void beginRemoval(Queue<?> queue) {
     if (isConcurrent(queue)) {
       CONSUMERS.recordCurrentThread(queue);
     }

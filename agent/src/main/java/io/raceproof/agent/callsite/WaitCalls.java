@@ -75,6 +75,11 @@ public final class WaitCalls {
     if (Loops.beginSleep(nanos)) {
       return backend.sleepVirtually(nanos);
     }
+    // The latest pass of an idle loop supplies the clock that its deadline is compared with.
+    Task latestPass = Tracer.getCurrentTask();
+    if (latestPass != null) {
+      backend.advanceClocks(latestPass, nanos);
+    }
     try (Activation ignored = Tracer.activateWorker(null)) {
       return backend.sleepVirtually(nanos);
     }

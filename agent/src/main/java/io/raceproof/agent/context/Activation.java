@@ -18,6 +18,9 @@ public final class Activation implements AutoCloseable {
   @Nullable JobRun jobRun;
   @Nullable PeekedElement peeked;
 
+  /** The frame's first task if a scheduled job forked it, until the worker waits for work. */
+  @Nullable Task submittedTask;
+
   /** Whether {@link #iteration} handles an element that was drained from a queue. */
   boolean iterationDrained;
 
@@ -53,6 +56,7 @@ public final class Activation implements AutoCloseable {
     this.outer = outer;
     this.kind = kind;
     ownTask = task;
+    submittedTask = task != null && task.scope.scheduledJobName != null ? task : null;
   }
 
   @Nullable Task getTask() {

@@ -118,6 +118,9 @@ public interface Backend extends UnwatchedCounter {
     return false;
   }
 
+  /** Adds {@code nanos} to the virtual clocks of {@code task}, if it has any. */
+  default void advanceClocks(Task task, long nanos) {}
+
   /** Performs a sleep of application code. Returns false if the real sleep must still happen. */
   default boolean sleepVirtually(long nanos) throws InterruptedException {
     return false;

@@ -28,6 +28,9 @@ final class EntryScope implements EventHold {
   volatile @Nullable Task entryTask;
   volatile boolean keysListed;
 
+  /** Null unless the entry is a run of a scheduled job. */
+  volatile @Nullable String scheduledJobName;
+
   private final @Nullable CausalContext caller;
   private @Nullable HeldLocks heldLocks;
   private @Nullable CheckedKeys checkedKeys;

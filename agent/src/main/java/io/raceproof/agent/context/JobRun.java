@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class JobRun {
   private static final Set<String> NON_CONSUMER_NAMES = ConcurrentHashMap.newKeySet();
   private static final Set<String> NON_WORKER_NAMES = ConcurrentHashMap.newKeySet();
+  private static final Set<String> NAMES_WITH_OPERATIONS = ConcurrentHashMap.newKeySet();
 
   final String name;
   private final Task task;
@@ -23,6 +24,32 @@ final class JobRun {
   JobRun(String name, Task task) {
     this.name = name;
     this.task = task;
+    task.scope.scheduledJobName = name;
+  }
+
+  /** Notes a command or call of {@code performer}. Thread-safe. */
+  static void observeOperation(Task performer) {
+    String jobName = performer.scope.scheduledJobName;
+    if (jobName != null) {
+      NAMES_WITH_OPERATIONS.add(jobName);
+    }
+  }
+
+  /**
+   * Returns the name of the scheduled job that forked {@code submitted}, unless that job has
+   * operations of its own, and so must replay as a whole. Thread-safe.
+   */
+  static @Nullable String findSubmittingJob(Task submitted) {
+    String jobName = submitted.scope.scheduledJobName;
+    return jobName == null || replaysAsWhole(submitted, jobName, NAMES_WITH_OPERATIONS)
+        ? null
+        : jobName;
+  }
+
+  /** In replay, a run that is an actor keeps its own task, as it did in production. */
+  private static boolean replaysAsWhole(Task task, String jobName, Set<String> recordedNames) {
+    Backend backend = AgentRuntime.getBackend();
+    return backend.isReplay() ? backend.isInsideRun(task) : recordedNames.contains(jobName);
   }
 
   /** In replay the sandbox decides, since a fresh process has not seen the earlier runs. */
@@ -38,11 +65,8 @@ final class JobRun {
     gathered |= previousDelivery != null && RootTrace.isIdle(previousDelivery);
   }
 
-  /** In replay, a run that is an actor keeps its own task, as it did in production. */
   boolean isWorker() {
-    Backend backend = AgentRuntime.getBackend();
-    return RootTrace.isIdle(task)
-        && (backend.isReplay() ? !backend.isInsideRun(task) : !NON_WORKER_NAMES.contains(name));
+    return RootTrace.isIdle(task) && !replaysAsWhole(task, name, NON_WORKER_NAMES);
   }
 
   /** Notes that the run has finished with the queued element of {@code elementTask}. */

@@ -16,6 +16,9 @@ public final class Loops {
   /** Returns whether the sleep is part of a trace, as opposed to a background loop's pause. */
   public static boolean beginSleep(long nanos) {
     Activation top = ThreadContext.peekTop();
+    if (top.iteration == null) {
+      markLongLivedWorker();
+    }
     if (top.peeked != null && AgentRuntime.getBackend().isReplay()) {
       // A replay never ends a sleep that is outside its run.
       top.takePeekedTask();
@@ -53,6 +56,9 @@ public final class Loops {
   public static void beginDrain() {
     Activation top = ThreadContext.peekTop();
     if (top.iterationDrained) {
+      if (top.jobRun != null && top.iteration != null) {
+        top.jobRun.endElement(top.iteration.task());
+      }
       top.endIteration();
     }
   }
@@ -63,6 +69,9 @@ public final class Loops {
    */
   public static boolean isAwaitingBatch() {
     Activation top = ThreadContext.peekTop();
+    if (top.jobRun != null) {
+      return top.iteration == null && top.jobRun.isWorker();
+    }
     return isQueueWorker(top)
         && !Tracer.isInsideEntry()
         && (top.iteration == null || top.iteration.job() != null);
@@ -73,6 +82,17 @@ public final class Loops {
     receiveElement(handedOver);
     Activation top = ThreadContext.peekTop();
     top.iterationDrained = handedOver != null && top.getTask() != null;
+  }
+
+  /**
+   * Notes that this thread waits for an element, or has found none. If a job's task takes one
+   * afterwards, it is a long-lived worker, which needs no further run of that job.
+   */
+  public static void markLongLivedWorker() {
+    Activation top = ThreadContext.peekTop();
+    if (top.submittedTask != null) {
+      top.submittedTask = null;
+    }
   }
 
   /** Remembers a worker's {@code queue}, whose empty table may be removed before the next wait. */
@@ -108,6 +128,11 @@ public final class Loops {
     if (isQueueWorker(top) && !keepsOwnTask(top, handedOver)) {
       Tracer.endIteration();
       if (handedOver != null) {
+        String jobName =
+            top.submittedTask == null ? null : JobRun.findSubmittingJob(top.submittedTask);
+        if (jobName != null && !handedOver.isJob()) {
+          handedOver.addWorkerJob(jobName);
+        }
         ThreadContext.getCurrent().top.iteration = new Iteration(handedOver, null, null);
       }
     } else if (handedOver != null && !tryContinueInJob(top, handedOver)) {

@@ -202,6 +202,7 @@ public final class Task implements Joinable {
   /** Takes the step of a command or, if it {@code forks}, of a call. */
   Label beginOperation(boolean forks) {
     hasOperations = true;
+    JobRun.observeOperation(this);
     return forks ? clock.forkBranch() : clock.nextLabel();
   }
 

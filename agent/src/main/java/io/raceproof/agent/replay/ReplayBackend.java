@@ -32,6 +32,8 @@ public final class ReplayBackend implements Backend {
           "com.nimbusds.jwt.proc.Default",
           "io.netty.handler.timeout.ReadTimeoutHandler",
           "io.netty.resolver.Default",
+          "io.netty.util.concurrent.AbstractScheduledEventExecutor",
+          "io.netty.util.concurrent.ScheduledFutureTask",
           "java.net.InetAddress",
           "java.security.Signature",
           "java.util.concurrent.",
@@ -172,6 +174,11 @@ public final class ReplayBackend implements Backend {
   public boolean isPerturbed(Task task) {
     TaskValueSource values = time.findValues(task);
     return values != null && values.isPerturbed();
+  }
+
+  @Override
+  public void advanceClocks(Task task, long nanos) {
+    VirtualTime.advanceClocks(task, nanos);
   }
 
   @Override

@@ -55,6 +55,12 @@ final class VirtualTime {
     return task.getBackendState() instanceof TaskValueSource values ? values : null;
   }
 
+  static void advanceClocks(@Nullable Task task, long nanos) {
+    if (task != null && task.getBackendState() instanceof TaskValueSource values) {
+      values.advanceClocks(nanos);
+    }
+  }
+
   void sleep(long nanos) throws InterruptedException {
     try (VirtualTimer timer =
         new VirtualTimer(Tracer.getCurrentTask(), TimerKind.SLEEP, nanos, LockSupport::unpark)) {
@@ -150,9 +156,7 @@ final class VirtualTime {
           host.sendRequest(
               describeTimer(task, kind, nanos, "", 0),
               reply -> {
-                if (task != null && task.getBackendState() instanceof TaskValueSource values) {
-                  values.advanceClocks(nanos);
-                }
+                advanceClocks(task, nanos);
                 expired = true;
                 wakeAction.accept(waiter);
               });

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -37,6 +38,8 @@ final class Stepper {
 
   private static final Duration MAX_INITIAL_DELAY = Duration.ofSeconds(10);
   private static final Duration MAX_PAUSE_IN_JOB = Duration.ofMinutes(1);
+  private static final Duration LOOP_DEADLINE_TIMEOUT = Duration.ofSeconds(6);
+  private static final Duration MAX_LOOP_TICK = Duration.ofSeconds(1);
   private static final int MAX_DRAIN_ROUNDS = 200;
 
   private final QuiescenceDetector detector = new QuiescenceDetector();
@@ -48,7 +51,12 @@ final class Stepper {
 
   private List<ServiceProcess> parkingProcesses = List.of();
 
-  private record JobRun(ServiceProcess process, String name, long traceId) {}
+  private record JobRun(ServiceProcess process, String name, long traceId) {
+    boolean isEntry(Wait wait) {
+      return wait.matches(process, Wait.Kind.JOB_ENTRY)
+          && wait.getEvent().operation().target().equals(name);
+    }
+  }
 
   Stepper(ProcessPool pool, WaitTable waits, Supplier<RunState> currentRun) throws IOException {
     this.pool = pool;
@@ -100,11 +108,35 @@ final class Stepper {
       queuedJobs.add(job);
       return;
     }
+    if (awaitLoopEntry(job) && tryStartJob(job)) {
+      return;
+    }
     // An exception in an earlier run may have cancelled the job.
     process.kill();
     throw process.createFailure(
         "did not start job " + job.name + " in the sandbox",
         "enable the job in the settings of `services." + process.getService() + "`");
+  }
+
+  /**
+   * Returns whether {@code job} reaches its entry gate as a loop that compares the clock with a
+   * deadline. Its sleeps last in real time, because it may read the real clock, and their sum
+   * becomes its period.
+   */
+  private boolean awaitLoopEntry(JobRun job) {
+    Predicate<Wait> isTick =
+        wait -> wait.process().equals(job.process) && isLoopSleep(wait, MAX_LOOP_TICK);
+    long startNanos = System.nanoTime();
+    while (waits.listWaits(job::isEntry).isEmpty()) {
+      Optional<Duration> tick =
+          waits.listWaits(isTick).stream().map(Wait::getDuration).max(Duration::compareTo);
+      if (tick.isEmpty() || System.nanoTime() - startNanos > LOOP_DEADLINE_TIMEOUT.toNanos()) {
+        return false;
+      }
+      LockSupport.parkNanos(tick.get().toNanos());
+      releaseWaits(isTick);
+    }
+    return true;
   }
 
   /** Releases the timer or the entry gate of a job, whose run then polls for deliveries. */
@@ -166,10 +198,7 @@ final class Stepper {
   /** Brings {@code job} to its entry gate and releases that, unless it does not get there. */
   private boolean tryStartJob(JobRun job) {
     Predicate<Wait> isOwn = wait -> wait.process().equals(job.process);
-    Predicate<Wait> isEntry =
-        wait ->
-            wait.matches(job.process, Wait.Kind.JOB_ENTRY)
-                && wait.getEvent().operation().target().equals(job.name);
+    Predicate<Wait> isEntry = job::isEntry;
     if (waits.listWaits(isEntry).isEmpty()) {
       List<Wait> timers =
           waits.listWaits(

@@ -73,7 +73,8 @@ public final class ScheduledJobs {
     return WALKER.walk(frames -> frames.anyMatch(frame -> frame.getDeclaringClass() == type));
   }
 
-  static Runnable wrapJob(Runnable body, boolean periodic) {
+  /** Returns {@code body} as a job, unless it is a library's work. */
+  public static Runnable wrapJob(Runnable body, boolean periodic) {
     Object submitted = Wrappers.unwrapJob(body);
     if (!Forked.isPropagated(submitted.getClass())) {
       return body;

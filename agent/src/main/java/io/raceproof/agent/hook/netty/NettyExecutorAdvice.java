@@ -4,6 +4,7 @@ import io.raceproof.agent.context.HandOffs;
 import io.raceproof.agent.context.Joins;
 import io.raceproof.agent.context.Task;
 import io.raceproof.agent.hook.concurrent.Forked;
+import io.raceproof.agent.hook.concurrent.ScheduledJobs;
 import io.raceproof.agent.site.CodeOwner;
 import io.raceproof.agent.weave.Advice.After;
 import io.raceproof.agent.weave.Advice.Argument;
@@ -61,6 +62,17 @@ final class NettyExecutorAdvice {
   @After(type = PACKAGE + "AbstractEventExecutor", method = "newTaskFor(")
   static void attachFunction(@Argument(0) Object function, @Return Object future) {
     Forked.attach(future, function instanceof ForkedRunnable runnable ? runnable.forked : function);
+  }
+
+  @Before(
+      type = PACKAGE + "AbstractScheduledEventExecutor",
+      method = {"scheduleAtFixedRate(", "scheduleWithFixedDelay("},
+      replaceArgument = 0)
+  static @Nullable Runnable wrapPeriodic(
+      @This Object executor, @Argument(0) @Nullable Runnable body) {
+    return body != null && !(body instanceof Callable) && isFollowed(executor, body)
+        ? ScheduledJobs.wrapJob(body, true)
+        : body;
   }
 
   @Before(type = EXECUTOR, method = "execute(Ljava/lang/Runnable;)")
