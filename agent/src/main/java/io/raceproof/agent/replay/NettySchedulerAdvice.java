@@ -42,6 +42,7 @@ final class NettySchedulerAdvice {
       method = "schedule(Lio/netty/util/concurrent/ScheduledFutureTask;)",
       skipBody = true,
       optional = true)
+  @SuppressWarnings("FutureReturnValueIgnored") // The caller of schedule receives it.
   static @Nullable Object holdFirstRun(
       @This ExecutorService executor, @Argument(0) ScheduledFuture<?> future) {
     Job job = UNSCHEDULED_JOBS.remove(future);

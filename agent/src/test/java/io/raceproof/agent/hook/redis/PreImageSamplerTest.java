@@ -30,8 +30,7 @@ class PreImageSamplerTest implements Backend {
   })
   void onlyALastingRefusalStopsTheProbes(String code, boolean expectsProbe) {
     AgentRuntime.initialize(this, Redactor.DISABLED, SiteCapture.StackWeaver.NONE);
-    RedisEndpoint endpoint =
-        new RedisEndpoint(InetSocketAddress.createUnresolved(code, 6379), 0);
+    RedisEndpoint endpoint = new RedisEndpoint(InetSocketAddress.createUnresolved(code, 6379), 0);
     Site site = Site.of("shop", code, List.of());
     assertThat(PreImageSampler.sampleProbe(endpoint, site, WRITE)).isNotNull();
 
