@@ -6,6 +6,7 @@ import com.example.deployed.LateConsumerScenarios;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -13,6 +14,8 @@ import redis.clients.jedis.Jedis;
 
 /** Verdicts that depend on a consumer which is not yet polling when a sandbox's run starts. */
 class LateConsumerIT extends VerdictFixture {
+  private final List<Object> timeoutArguments = new ArrayList<>();
+
   @Test
   void waitsForAConsumerThatStartsLate() throws Exception {
     raceWithSandboxDelay(Duration.ofSeconds(2), List.of("credit", "credit-fixed"));
@@ -26,6 +29,13 @@ class LateConsumerIT extends VerdictFixture {
     assertThat(listFindings().toString()).contains("polled for a published message");
   }
 
+  @Test
+  void pollOutlastsItsCommandTimeoutAtTheGate() throws Exception {
+    timeoutArguments.add(getTimeoutFile());
+    raceWithSandboxDelay(Duration.ofMillis(1), List.of("credit", "credit-fixed"));
+    waitForVerdicts(List.of("credit"), List.of("credit-fixed"), "refuted");
+  }
+
   private void raceWithSandboxDelay(Duration delay, List<String> scenarios) throws Exception {
     startProcess(
         "redis", "redis-server", "--bind", "127.0.0.1", "--port", servicePort + 1, "--save", "");
@@ -37,8 +47,10 @@ class LateConsumerIT extends VerdictFixture {
       }
     }
     Files.writeString(getDelayFile(), "1");
+    Files.writeString(getTimeoutFile(), "600000");
     startService(writeConfiguration("cluster", Map.of()));
     Files.writeString(getDelayFile(), Long.toString(delay.toMillis()));
+    Files.writeString(getTimeoutFile(), "20");
     sendRequests(scenarios, 2);
   }
 
@@ -46,14 +58,22 @@ class LateConsumerIT extends VerdictFixture {
     return directory.resolve("delay.txt");
   }
 
+  private Path getTimeoutFile() {
+    return directory.resolve("timeout.txt");
+  }
+
   @Override
   protected List<Object> listArguments() {
-    return List.of(
-        "-cp",
-        CLASS_PATH,
-        LateConsumerScenarios.class.getName(),
-        servicePort,
-        servicePort + 1,
-        getDelayFile());
+    List<Object> arguments =
+        new ArrayList<>(
+            List.of(
+                "-cp",
+                CLASS_PATH,
+                LateConsumerScenarios.class.getName(),
+                servicePort,
+                servicePort + 1,
+                getDelayFile()));
+    arguments.addAll(timeoutArguments);
+    return arguments;
   }
 }

@@ -97,6 +97,15 @@ final class LettuceAdvice {
     PendingReplies.failCommand(command, Completion.TIMED_OUT);
   }
 
+  /** A poll that timed out at its gate would leave that gate behind, and lose the next message. */
+  @Before(
+      type = "io.lettuce.core.protocol.AsyncCommand",
+      method = "await(JLjava/util/concurrent/TimeUnit;)",
+      replaceArgument = 0)
+  static long disableTimeoutInReplay(@Argument(0) long timeout) {
+    return AgentRuntime.getBackend().isReplay() ? Long.MAX_VALUE : timeout;
+  }
+
   @Before(
       type = "io.lettuce.core.protocol.CommandExpiryWriter",
       method = "isSupported(Lio/lettuce/core/ClientOptions;)",

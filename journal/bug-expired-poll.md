@@ -1,0 +1,10 @@
+# A poll that timed out in the sandbox swallowed the next message
+
+- **Found by** the queue's fixer, a model, in the logs of `bin/fleet verify --services 400 --seed 3105`.
+- **How it showed.** Single runs lacked a delivery. `queued-preorder/check-at-order` ended `inconclusive` in two fleet runs, and other jobs took the difference for leaked state and
+  started up to 76 processes. Of 13 affected flows, 12 used Lettuce's synchronous API, as did the [falsely reported one](bug-late-consumer.md).
+- **Cause.** A consumer's poll waits at its gate for as long as the process stays warm. The synchronous API gave up after its command timeout, 60 s by default, and the consumer polled again.
+  The first gate remained. The engine released the oldest gate, whose cancelled command starts no handler.
+- **Fix.** In a replay, that wait has no timeout. The asynchronous API's timeout was already off, and Jedis waits at the gate before its timeout starts.
+- **Cost.** One more advice on each synchronous Lettuce command. A service's own `RedisFuture.await` does not time out in a replay either.
+- **Test.** `LateConsumerIT.pollOutlastsItsCommandTimeoutAtTheGate`.
