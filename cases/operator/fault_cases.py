@@ -1,11 +1,13 @@
-"""Cases of a controller whose disk is full, or that stops answering."""
+"""Cases of nodes whose disks fail, or that stop answering."""
+import collections
 import signal
 import subprocess
 import time
 import urllib.request
 
 from common import register_case
-from harness import HERE, LOOPBACK, require, wait_until
+from follow_service import FOLLOW_WORDS, install_follow_service
+from harness import HERE, LOOPBACK, require, start_thread, wait_until
 
 STATUS_TIMEOUT_SECONDS = 2
 ELECTION_SECONDS = 5
@@ -72,3 +74,71 @@ def run_status_after_leader_loss(cluster, control):
             time.sleep(0.25)
     finally:
         cluster.nodes[leader].send_signal(signal.SIGCONT)
+
+
+@register_case
+def run_readers_after_restart(cluster, control):
+    """Restarts all nodes during replays of races that a job repairs within 45 s. Control: the worker starts last.
+
+    The four collectors start 20 s apart.
+    """
+    install_follow_service(cluster)
+    cluster.polling = False
+    start_instance, cluster.start_instance = cluster.start_instance, lambda *arguments: None
+    cluster.start_separate(3, 4)
+    for word in FOLLOW_WORDS:
+        for command in (f"SADD shops{word} 1001", f"SADD members{word}:1001 owner", f"SET count{word}:1001 1"):
+            cluster.call_redis(command)
+    start_instance("w0")
+    time.sleep(58)
+    words, port, histories = iter(FOLLOW_WORDS), cluster.instances["w0"][0], {}
+
+    def plant_races(count):
+        for word in [next(words) for _ in range(count)]:
+            shop_id = (1001, 2002)[FOLLOW_WORDS.index(word) % 2]
+            cluster.call_redis(f"SADD shops{word} {shop_id}")
+            start_thread(cluster.send_request, port, "POST", f"/follow{word}/{shop_id}", "slow")
+            time.sleep(0.06)
+            cluster.send_request(port, "POST", f"/follow{word}/{shop_id}", "fast")
+
+    def record_states():
+        while cluster.running:
+            for finding in cluster.list_findings() or []:
+                history = histories.setdefault(finding["id"], [])
+                if history[-1:] != [finding["state"]]:
+                    history.append(finding["state"])
+                    if "confirmed" in history:
+                        cluster.log(f"{finding['id']} {finding['state']} {finding.get('severity')} {finding['summary']} {finding.get('reason')}")
+            time.sleep(0.1)
+
+    def is_idle():
+        queue = (cluster.get_json("/api/v1/status") or {}).get("replay_queue")
+        return queue and not queue["waiting"] + queue["running"]
+    start_thread(record_states)
+    plant_races(8)
+    time.sleep(6)
+    wait_until(is_idle, 90, 1)
+    cluster.log(f"before any restart: {sorted(history[-1] for history in histories.values())}")
+    require(histories and not any("confirmed" in history for history in histories.values()), "the flow is reported without a restart")
+    plant_races(72)
+    require(wait_until(lambda: cluster.count_queued() >= 20, 10), "too few replays wait")
+    cluster.log(f"{cluster.count_queued()} replays wait")
+    names = cluster.list_running()
+    for thread in [start_thread(cluster.stop_node, name) for name in names]:
+        thread.join()
+    for name in sorted(names, key=lambda name: name.startswith("k")):
+        if not (control and name == "s1"):
+            cluster.start_node(name)
+            time.sleep(20 * name.startswith("k"))
+    cluster.await_ready(*cluster.list_running())
+    if control:
+        time.sleep(2)
+        cluster.start_node("s1")
+    wait_until(is_idle, 60, 1)
+    time.sleep(45)
+    cluster.log(f"final states: {collections.Counter(finding['state'] for finding in cluster.list_findings())}")
+    stale_keys = [f"count{word}:{shop_id}" for index, word in enumerate(FOLLOW_WORDS) for shop_id in [(1001, 2002)[index % 2]]
+                  if cluster.call_redis(f"SCARD members{word}:{shop_id}") != ":" + cluster.call_redis(f"GET count{word}:{shop_id}")]
+    require(not stale_keys, f"production did not repair {stale_keys}")
+    if reports := {finding_id: history for finding_id, history in histories.items() if "confirmed" in history}:
+        cluster.add_violation(f"{len(reports)} of 80 self-healing flows were reported: {reports}")

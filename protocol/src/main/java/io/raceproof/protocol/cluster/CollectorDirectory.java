@@ -6,7 +6,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 
-/** All collectors that are up, as a sandbox worker uses them. Calls block. */
+/** All collectors, as a sandbox worker uses them. Calls block. */
 public interface CollectorDirectory extends OperationSource {
   CollectorDirectory NONE =
       new CollectorDirectory() {
@@ -21,6 +21,6 @@ public interface CollectorDirectory extends OperationSource {
         }
       };
 
-  /** Returns each collector's examples by its node id. */
+  /** Returns each collector's examples by its node id, also if it has recently gone down. */
   Map<String, ExampleSource> listExampleSources() throws IOException;
 }

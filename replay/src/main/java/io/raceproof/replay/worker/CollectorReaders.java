@@ -46,7 +46,7 @@ public final class CollectorReaders implements ReaderSource {
   /** A query with more examples fails, since any omitted reader could change the verdict. */
   static final int MAX_EXAMPLE_COUNT = 512;
 
-  /** How long the other collectors may take once half have answered. Each site has two holders. */
+  /** How long the last collector may take after the others. Each site has two holders. */
   private static final Duration GRACE_PERIOD = Duration.ofMillis(750);
 
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
@@ -154,6 +154,7 @@ public final class CollectorReaders implements ReaderSource {
     }
     List<Offer> offers = new ArrayList<>();
     int answerCount = 0;
+    int requiredCount = sources.size() > 1 ? sources.size() - 1 : sources.size();
     long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
     for (int count = 0; count < sources.size(); count++) {
       Future<List<Offer>> reply =
@@ -163,14 +164,14 @@ public final class CollectorReaders implements ReaderSource {
       }
       try {
         offers.addAll(reply.get());
-        if (++answerCount == (sources.size() + 1) / 2) {
+        if (++answerCount == requiredCount) {
           deadlineNanos = System.nanoTime() + GRACE_PERIOD.toNanos();
         }
       } catch (ExecutionException e) {
         LOGGER.debug("a collector did not list its examples", e);
       }
     }
-    if (2 * answerCount < sources.size()) {
+    if (answerCount < requiredCount) {
       throw new IOException("only " + answerCount + " of " + sources.size() + " answered");
     }
     return offers;

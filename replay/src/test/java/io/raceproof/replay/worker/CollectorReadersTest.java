@@ -65,6 +65,17 @@ class CollectorReadersTest {
   }
 
   @Test
+  void lookupFailsWithoutTwoCollectorsThatMayHoldBothCopies() {
+    CollectorReaders readers =
+        createReaders(
+            LongStream.rangeClosed(1, 5)
+                .mapToObj(id -> new Holder(id > 3, List.of(createExample(id, 1, id, 0))))
+                .toArray(Holder[]::new));
+
+    assertThatThrownBy(() -> readers.findReaders(KEYS)).hasMessageContaining("only 3 of 5");
+  }
+
+  @Test
   void unreadableExampleFallsBackToAnotherHolderOrFails() {
     Holder failing = new Holder(false, List.of(createExample(1, 1, UNREADABLE_TRACE_ID, 0)));
     Holder healthy = new Holder(false, List.of(createExample(1, 1, 10, 0)));

@@ -100,6 +100,8 @@ public final class Node implements AutoCloseable {
     if (controller != null) {
       startWebhook(controller, control);
     }
+    CollectorClient collectors =
+        new CollectorClient(client, control.createProxy(StatusSource.class, Duration.ZERO));
     NodeReporter reporter =
         new NodeReporter(
             options, control.createProxy(NodeRegistry.class, Duration.ZERO), configuration);
@@ -113,8 +115,7 @@ public final class Node implements AutoCloseable {
                 () -> Optional.ofNullable(collector),
                 keys ->
                     new CollectorReaders(
-                            createCollectorClient(client, control),
-                            task -> DaemonThreads.startThread("readers", task))
+                            collectors, task -> DaemonThreads.startThread("readers", task))
                         .findReaders(keys),
                 configuration,
                 () -> reporter.isReady() && isCollectorReady())));
@@ -124,7 +125,7 @@ public final class Node implements AutoCloseable {
     SandboxWorker worker =
         options.sandbox() == null
             ? null
-            : startSandboxWorker(client, control, options.sandbox(), reporter);
+            : startSandboxWorker(collectors, control, options.sandbox(), reporter);
     components.push(
         PeriodicTask.start(
             "node-report",
@@ -260,7 +261,10 @@ public final class Node implements AutoCloseable {
   }
 
   private SandboxWorker startSandboxWorker(
-      NodeClient client, ControlClient control, SandboxOptions sandbox, NodeReporter reporter)
+      CollectorClient collectors,
+      ControlClient control,
+      SandboxOptions sandbox,
+      NodeReporter reporter)
       throws IOException {
     reporter.refreshFingerprints();
     components.push(
@@ -272,7 +276,7 @@ public final class Node implements AutoCloseable {
         new SandboxWorker(
             options.member().id(),
             control.createProxy(ReplayQueue.class, Duration.ZERO),
-            createCollectorClient(client, control),
+            collectors,
             configuration::getConfiguration,
             reporter::getSettingsFingerprint,
             sandbox,
@@ -280,10 +284,6 @@ public final class Node implements AutoCloseable {
     components.push(worker);
     worker.start();
     return worker;
-  }
-
-  private static CollectorClient createCollectorClient(NodeClient client, ControlClient control) {
-    return new CollectorClient(client, control.createProxy(StatusSource.class, Duration.ZERO));
   }
 
   private void reloadConfiguration() {

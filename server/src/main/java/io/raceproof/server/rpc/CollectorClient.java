@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +31,7 @@ public final class CollectorClient implements CollectorDirectory {
 
   private final NodeClient client;
   private final StatusSource statuses;
+  private final AbsentCollectors absences = new AbsentCollectors();
   private volatile @Nullable String collectorUrl;
   private Map<String, ExampleSource> exampleSources = Map.of();
   private long listedNanos;
@@ -65,7 +65,9 @@ public final class CollectorClient implements CollectorDirectory {
   public synchronized Map<String, ExampleSource> listExampleSources() throws IOException {
     if (exampleSources.isEmpty() || System.nanoTime() - listedNanos > LISTING_LIFETIME.toNanos()) {
       exampleSources =
-          listCollectors(node -> node.ingestion() != null).stream()
+          requireCollectors(
+                  absences.selectCollectors(statuses.getStatus().nodes(), System.nanoTime()))
+              .stream()
               .collect(
                   Collectors.toMap(NodeStatus::id, node -> new ExampleClient(client, node.api())));
       listedNanos = System.nanoTime();
@@ -74,12 +76,16 @@ public final class CollectorClient implements CollectorDirectory {
   }
 
   private String selectCollector() throws IOException {
-    List<NodeStatus> collectors = listCollectors(node -> node.partitionCount() > 0);
+    List<NodeStatus> collectors =
+        requireCollectors(
+            statuses.getStatus().nodes().stream()
+                .filter(node -> node.partitionCount() > 0)
+                .toList());
     return collectors.get(ThreadLocalRandom.current().nextInt(collectors.size())).api();
   }
 
-  private List<NodeStatus> listCollectors(Predicate<NodeStatus> filter) throws IOException {
-    List<NodeStatus> collectors = statuses.getStatus().nodes().stream().filter(filter).toList();
+  private static List<NodeStatus> requireCollectors(List<NodeStatus> collectors)
+      throws IOException {
     if (collectors.isEmpty()) {
       throw new IOException("no collector is up");
     }

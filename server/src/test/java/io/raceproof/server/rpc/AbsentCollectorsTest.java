@@ -1,0 +1,58 @@
+package io.raceproof.server.rpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raceproof.protocol.cluster.CollectorStatus;
+import io.raceproof.protocol.cluster.Role;
+import io.raceproof.protocol.status.NodeStatus;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class AbsentCollectorsTest {
+  private final AbsentCollectors absences = new AbsentCollectors();
+
+  @Test
+  void collectorsCountWhileTheyReturnOneByOneAfterALongOutage() {
+    selectIds(0, "");
+    selectIds(1000, "");
+
+    assertThat(selectIds(1010, "a")).hasSize(4);
+    assertThat(selectIds(1080, "ab")).hasSize(4);
+    assertThat(selectIds(1150, "ab")).hasSize(4);
+  }
+
+  @Test
+  void lostCollectorsAreOmittedFromTheTimeoutUntilTheyReturn() {
+    selectIds(0, "ab");
+
+    assertThat(selectIds(AbsentCollectors.TIMEOUT.toSeconds(), "ab")).containsExactly("a", "b");
+    assertThat(selectIds(100, "a")).containsExactly("a", "b");
+    assertThat(selectIds(110, "abc")).containsExactly("a", "b", "c");
+  }
+
+  private List<String> selectIds(long seconds, String runningIds) {
+    var ingestion = new CollectorStatus.Ingestion(1, 0, 0, 0, 0, 0, false, "");
+    List<NodeStatus> nodes =
+        Stream.of("a", "b", "c", "d")
+            .map(
+                id ->
+                    new NodeStatus(
+                        id,
+                        Set.of(Role.COLLECTOR),
+                        1,
+                        "",
+                        "",
+                        runningIds.contains(id) ? NodeStatus.State.UP : NodeStatus.State.DOWN,
+                        false,
+                        0,
+                        null,
+                        runningIds.contains(id) ? ingestion : null))
+            .toList();
+    return absences.selectCollectors(nodes, TimeUnit.SECONDS.toNanos(seconds)).stream()
+        .map(NodeStatus::id)
+        .toList();
+  }
+}
