@@ -255,7 +255,9 @@ public final class CollectorNode {
     scheduler.correctOffset(peers.isSelfMember() ? peers.getMap().collectors().size() : 0);
     peers.getMonitor().judgePeers();
     probation.sendProbes(log.getWrittenBytes());
-    controller.sendHeartbeatIfDue();
+    if (!mustLeaveMap()) {
+      controller.sendHeartbeatIfDue();
+    }
     replicator.advanceCopies();
     diskHung = log.measureWaitMicros() > MAX_APPEND_MICROS;
     if (!ready
@@ -274,6 +276,24 @@ public final class CollectorNode {
       advanceAnalysis();
       broadcastProgress();
     }
+  }
+
+  /**
+   * A rebuild waits until every member has replayed its log, which a hung disk prevents. The peers
+   * take over the copies of a silent collector, but need two failure domains to store new batches.
+   */
+  private boolean mustLeaveMap() {
+    return diskHung
+        && settings.copyCount() > 1
+        && peers.getMap().collectors().stream()
+                .filter(
+                    member ->
+                        !member.id().equals(peers.getSelf().id())
+                            && peers.isActive(member.incarnation()))
+                .map(Member::failureDomain)
+                .distinct()
+                .count()
+            >= 2;
   }
 
   private void advanceAnalysis() {

@@ -64,6 +64,29 @@ class StoredDataTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"1", "2", "3"})
+  void collectorLeavesTheMapWhileItsDiskHangs(long seed) {
+    Simulation seeded = new Simulation(seed, Mutation.NONE);
+    seeded.cluster.queue.runFor(30 * SECOND);
+    SimulatedCollector hung = seeded.cluster.collectors.get(0);
+    SimulatedCollector healthy = seeded.cluster.collectors.get(1);
+    int collectorCount = healthy.node.getMap().collectors().size();
+    // Each task that is submitted within this second takes that long.
+    hung.diskDelayMicros = 40 * SECOND;
+    seeded.cluster.queue.runFor(SECOND);
+    hung.diskDelayMicros = 0;
+    for (int count = 0; count < 30; count++) {
+      seeded.workload.startRace();
+      seeded.cluster.queue.runFor(SECOND);
+    }
+    assertThat(healthy.node.getMap().collectors()).hasSize(collectorCount - 1);
+
+    seeded.cluster.queue.runFor(200 * SECOND);
+    assertThat(healthy.node.getMap().collectors()).hasSize(collectorCount);
+    assertThat(seeded.finishHistory().violations).isEmpty();
+  }
+
+  @ParameterizedTest
   @CsvSource({"1, 25", "2, 40", "3, 70", "4, 150", "5, 150", "6, 300"})
   void raceIsAnalyzedWhenTheOnlyHolderOfItsBatchReturns(long seed, int absenceSeconds) {
     Simulation seeded = new Simulation(seed, Mutation.NONE);
