@@ -23,6 +23,18 @@ Late reports on such a machine remain: its one sandbox worker decided fewer conf
 | With batches of blobs | 100 to 170 | The second drain failed. Of 8,414 conflicts, 201 had no finding when the run ended, for an unknown cause; 4,360 were `pending`, and 42 reports were late |
 | With all of that page's fixes | 40 to 90 | The two restored controllers' nodes were not ready within 120 s: they listened after 35 s, and a rebuild took 73 s. Of 8,799 conflicts, 389 were still `pending`. None lacked its finding, and no report was late |
 | The same, with later fixes elsewhere | 60 to 160 | All four procedures succeeded. Of 6,797 conflicts, 4 were still `pending`, which are the only violations. The worker had not drained its queue: 5,595 of 12,747 findings were `pending`. For over four minutes near the end, the test saw no change in the list of findings, probably because it took over 3 s |
+| b592f628 | 10 to 80 | No violation: 5,968 conflicts, and the slowest of 139 reports took 60 s |
+| 9f4f45bf, before its last rebase | 50 to 115 | The restored nodes were not ready within 120 s. Of 7,364 conflicts, none stayed undecided and no report was late, but 4 findings were absent from the last sample |
+
+## Causes of the remaining violations
+
+All three are inferred from the saved histories and the code, and none is fixed.
+
+| Violation | Probable cause | Evidence |
+|---|---|---|
+| 201 conflicts without a finding | A backlog. Each collector submits one candidate at a time, and each takes a Raft commit | The last list gave 785 conflicts their first finding, some over 11 minutes old. No collector logged a refused candidate. Reading that path found [one real way to lose a witness](bug-reserved-witness.md) |
+| Restored nodes not ready | They copy their whole logs again, at a quota per tick, and ticks stretch on a starved thread | They listened after about 30 s, and two rebuilds followed. A quota by elapsed time was not tried, because it adds load to a saturated cluster |
+| 4 findings absent from the last sample | The test reads the list, and then the members of each `inconclusive` group. A signature that becomes `pending` between the two requests is in neither | They were consecutive probes, `inconclusive` for 15 minutes. Other probes returned to `pending` in such bursts, one of them in that sample |
 
 The group `open/saturated-cpus` confines the fault test to two CPUs. Its only run took 13 minutes on a shared machine, and the nodes did not become ready in time
 after a rolling restart that overlapped a kill and a pause. It showed no late or lost report.
