@@ -41,6 +41,11 @@ public interface EventHold {
     return List.of();
   }
 
+  /** Returns by how many bytes the memory that this hold retains has grown since the last call. */
+  default long takeAddedBytes() {
+    return 0;
+  }
+
   /** Returns the event to send. One hold's events arrive in their order of emission. */
   default Event reviseEvent(Event event) {
     return event;

@@ -93,6 +93,7 @@ final class EventQueue {
           Event event = Objects.requireNonNull(deferred.event);
           long sizeBytes =
               DeferredEvent.OVERHEAD_BYTES
+                  + deferred.hold.takeAddedBytes()
                   + event.position().label().estimateBytes()
                   + DeferredEvent.measureContent(event.operation(), event.accesses());
           builtEvents.add(new BuiltEvent(event, deferred.hold, sizeBytes));

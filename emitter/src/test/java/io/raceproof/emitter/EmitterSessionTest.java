@@ -321,6 +321,28 @@ class EmitterSessionTest {
     assertThat(listStoredRequests()).hasSize(2);
   }
 
+  @Test
+  void queuedEventIsChargedForTheMemoryOfItsHold() {
+    EventHold hold =
+        new EventHold() {
+          @Override
+          public boolean isReleased() {
+            return true;
+          }
+
+          @Override
+          public long takeAddedBytes() {
+            return 40_000;
+          }
+        };
+    emitCommand("INCR sent", hold);
+    session.getBuffer().buildEvents();
+    assertThat(session.getBuffer().getQueuedBytes()).isGreaterThan(40_000);
+
+    advanceMillis(500);
+    assertThat(session.getBuffer().getQueuedBytes()).isZero();
+  }
+
   private static EventHold createHoldWithArguments() {
     return new EventHold() {
       @Override

@@ -46,6 +46,9 @@ final class EntryScope implements EventHold {
   /** Confined to the emitter's thread. */
   private @Nullable EventScrubber scrubber;
 
+  /** Confined to the emitter's thread. */
+  private int chargedCredentialBytes;
+
   /** Creates the scope of a trace's root entry. */
   EntryScope(long traceId, Site site, Supplier<Redactor> redactorFactory) {
     this.redactorFactory = redactorFactory;
@@ -121,6 +124,13 @@ final class EntryScope implements EventHold {
   @Override
   public List<Bytes> listSentValues(Event event) {
     return SentValues.listValues(event.operation());
+  }
+
+  @Override
+  public long takeAddedBytes() {
+    int previousBytes = chargedCredentialBytes;
+    chargedCredentialBytes = getRedactor().getCredentials().estimateBytes();
+    return (long) chargedCredentialBytes - previousBytes;
   }
 
   @Override

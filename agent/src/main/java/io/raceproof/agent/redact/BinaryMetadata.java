@@ -27,10 +27,14 @@ final class BinaryMetadata {
   static String redactValue(
       String header, String value, SchemaResolver resolver, Redactor redactor) {
     String name = header.substring(0, header.length() - NAME_SUFFIX.length());
+    if (redactor.isSecretField(header) && !redactor.isSecretField(name)) {
+      return redactor.redactTextHeader(header, value);
+    }
     byte[] text = value.getBytes(ISO_8859_1);
     byte[] content = Base64Format.decodeText(text, 0, text.length);
     boolean named = HeaderName.of(name).credential() || redactor.coversValue(name, text);
-    if (content == null || (named && !isText(content))) {
+    // The first word of a decoded authorization would be kept as its scheme.
+    if (content == null || name.endsWith("authorization") || (named && !isText(content))) {
       // A token replaces only letters and digits, so it would keep most bytes of a binary key.
       return redactor.redactTextHeader(name, value);
     }

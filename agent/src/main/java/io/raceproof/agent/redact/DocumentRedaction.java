@@ -71,7 +71,8 @@ final class DocumentRedaction implements DocumentVisitor, Envelopes.ContentRewri
             ? null
             : Envelopes.rewriteEncodedMessage(text, start, end, this);
     if (message != null) {
-      return message;
+      byte[] token = credentials.findToken(text, start, end);
+      return token == null ? message : token;
     }
     if (sensitivity.compareTo(Sensitivity.LINK) < 0
         && InertValues.isInert(text, start, end)
@@ -203,6 +204,11 @@ final class DocumentRedaction implements DocumentVisitor, Envelopes.ContentRewri
                 default -> false;
               };
       credentials.addValue(text, start, end, token, issuable ? Source.FIELD : Source.DATA);
+      // An earlier event holds the value in this form, with only a part of it replaced.
+      byte[] partial = Envelopes.rewriteEncodedMessage(text, start, end, this);
+      if (partial != null && partial.length == token.length) {
+        credentials.addValue(partial, 0, partial.length, token, Source.DATA);
+      }
       return token;
     }
     byte[] token =

@@ -31,6 +31,16 @@ class BinaryMetadataTest {
     assertThat(redacted).isEqualTo(encodeBase64(token.getBytes(UTF_8)));
   }
 
+  @ParameterizedTest
+  @CsvSource({"x-loyalty-bin", "authorization-bin"})
+  void replacesTheFirstWordToo(String name) {
+    String redacted =
+        new Redactor("key".getBytes(UTF_8), List.of("x-loyalty-bin"))
+            .redactHeader(name, encodeBase64("Xq7Lm2Vt9 Rw4Kp8Zs".getBytes(UTF_8)));
+
+    assertThat(redacted).doesNotContain(encodeBase64("Xq7Lm2Vt9".getBytes(UTF_8)));
+  }
+
   @Test
   void replacesAKeyThatIsNoText() {
     String value = encodeBase64(new byte[] {1, 2, 3, 4, 5, 6, 7, 8, 14, 15, 16, 17});

@@ -88,6 +88,17 @@ class FailClosedTest {
   }
 
   @Test
+  void replacesAWholeTokenThatIsAnEncodedMessage() {
+    byte[] secret =
+        Base64.getEncoder().encode(("\12\17ann@example.com\22\13" + PASSWORD).getBytes(UTF_8));
+    byte[] storedEarlier = redactor.redactValue(secret);
+    byte[] token = redactor.redactField("refresh_token", secret);
+
+    assertThat(redactor.redactValue(secret)).isEqualTo(token);
+    assertThat(redactor.getCredentials().replaceOccurrences(storedEarlier)).isEqualTo(token);
+  }
+
+  @Test
   void remembersEveryValueOfABulkRequest() {
     List<String> numbers =
         IntStream.range(0, 2000).mapToObj(index -> "" + (536_000_000 + index * 7919)).toList();
