@@ -8,3 +8,5 @@
 - **Fix.** In a replay, that wait has no timeout. The asynchronous API's timeout was already off, and Jedis waits at the gate before its timeout starts.
 - **Cost.** One more advice on each synchronous Lettuce command. A service's own `RedisFuture.await` does not time out in a replay either.
 - **Test.** `LateConsumerIT.pollOutlastsItsCommandTimeoutAtTheGate`.
+- **Measured** with `--flows referral,event,queued-preorder,points/rewrite,invoice --bug-copies 4 --twin-copies 2` on four slots of a busy machine, once each. Before, 18 of 20 bugs were reported within 230 s, and
+  the preorder was `inconclusive`. After, all 20 were reported within 155 s. One `referral` proof still started 16 processes, for an unknown reason.

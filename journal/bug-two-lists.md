@@ -9,3 +9,5 @@
 - **Still open.** The race is not reported, and appends from two different sites have no finding. A proof must reverse the appends, and find a reader whose effects
   have arguments that they have after no serial order.
 - **Test.** `ReorderedAppendTest` and `ParallelListsTest`. `AllPairsReference` has the new rule. The group `open/no-finding` is expected to fail.
+- **Measured** in the fleet of 400 services with seed 3105, whose audit logs are lists. The rule gave 45 of the 92 open questions, and 522 of 2,090 signatures were refuted as commuting.
+  All 971 jobs that took under 100 ms, which include these, used about 2 of 7,406 slot-seconds. So the rule fills the queue, but takes no sandbox time.
