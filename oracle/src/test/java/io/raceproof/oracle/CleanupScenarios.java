@@ -31,6 +31,27 @@ final class CleanupScenarios {
             });
   }
 
+  /** The loser of the last unit returns it, and still stores an allocation. */
+  static ModelScenario createAllocations() {
+    return ModelScenario.createTwin("a record after a lost claim")
+        .withValue("stock:s71", 1)
+        .withContested("stock:s71")
+        .withRequests(
+            "/order?sku=s71&user=",
+            List.of("u81", "u82"),
+            (client, user) -> {
+              if (client.getNumber("stock:s71") < 1) {
+                return "refused";
+              }
+              boolean won = client.increment("stock:s71", -1) >= 0;
+              if (!won) {
+                client.increment("stock:s71", 1);
+              }
+              client.set("order:" + user, "ALLOCATED");
+              return won ? "allocated" : "waitlisted";
+            });
+  }
+
   static ModelScenario addSettlement(ModelScenario scenario) {
     return scenario.withReader(
         "payouts:o71",

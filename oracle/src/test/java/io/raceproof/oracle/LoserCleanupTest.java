@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.raceproof.protocol.config.ResourceDeclaration.Kind;
 import java.util.List;
 import java.util.function.BiConsumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -41,6 +42,12 @@ class LoserCleanupTest {
   void clearsAFailurePathThatKeepsTheSharedEntity(BiConsumer<ModelClient, String> failurePath) {
     assertThat(judgeDeclared(failurePath, Kind.BUSINESS))
         .hasOnlyElementsOfTypes(Judgment.Harmless.class, Judgment.Benign.class);
+  }
+
+  @Test
+  void doubtsAWinnersRecordThatFollowsTheCleanup() {
+    assertThat(CleanupScenarios.createAllocations().judgeAllInterleavings(true))
+        .anyMatch(Judgment.Undecided.class::isInstance);
   }
 
   private static List<Judgment> judgeDeclared(

@@ -132,10 +132,15 @@ public final class Comparison {
       return false;
     }
     boolean existed = cell.element() == null && seed.getValue(cell) != null;
+    // A reaction to the contention can undo only what precedes it.
     boolean reacts =
         suspect
             .streamAccesses(actor)
-            .anyMatch(write -> write.isWrite() && isContentionStep(write.step()));
+            .anyMatch(
+                write ->
+                    write.isWrite()
+                        && write.index() >= writes.get(0).index()
+                        && isContentionStep(write.step()));
     boolean abandoned =
         !refusals.isEmpty()
             && (suspect.agreesOn(cell, alone) || isSurplusElement(cell, actor))
