@@ -28,3 +28,9 @@ Case("notexistslock", **GUARDED,
      first='while (!$V.setIfAbsent(toKey("lock:" + id), order, Duration.ofSeconds(30))) sleepMillis(20); '
            'int rowCount = runStatement("insert into @rows (id, group_id, owner, amount) select ?, ?, ?, ? where not exists (select 1 from @rows where group_id = ?)", order, id, user, amount, id); '
            'redis.delete(toKey("lock:" + id)); if (rowCount' + CHARGE)
+LargeTableCase("belowlimit", **GUARDED,
+               first='if (runStatement("insert into @rows (id, group_id, owner, amount) select ?, ?, ?, ? where (select count(*) from @rows where group_id = ?) < 1000", order, id, user, amount, id)' + CHARGE)
+LargeTableCase("notexistsclaim", **GUARDED,
+               first='runStatement("insert into @rows (id, group_id, owner, amount) select ?, ?, ?, ? where not exists (select 1 from @rows where group_id = ?)", order, id, user, amount, id); '
+                     'if (queryRows("select id from @rows where id = ?", order).isEmpty()) $REFUSE; '
+                     'if (!$V.setIfAbsent(toKey("winner:" + id), order)) { update("delete from @rows where id = ?", order); $REFUSE; } createCharge(toKey(id + order), amount); $OK;')

@@ -42,6 +42,7 @@ public final class SqlFixScenarios {
               case "guard" -> flow.reserveWithGuard();
               case "flag" -> flow.sellUnderConditionalLock();
               case "claim" -> flow.sellAfterClaim();
+              case "subquery" -> flow.bookUnlessBooked();
               default -> flow.sellUnderLock();
             }
           }
@@ -121,6 +122,17 @@ public final class SqlFixScenarios {
       requireRow(execute("UPDATE @ SET claimant = 'web'" + filter + " AND claimant IS NULL"));
     }
     execute("UPDATE @ SET quantity = " + (quantity - 3) + filter);
+  }
+
+  private void bookUnlessBooked() throws SQLException {
+    String id = execute("SELECT id FROM products" + filter);
+    if (!BUILD.isEmpty()) {
+      connection.setAutoCommit(false);
+      execute("SELECT id FROM products" + filter + " FOR UPDATE");
+    }
+    String rowCount = execute("INSERT INTO @ (id) SELECT " + id + " WHERE NOT EXISTS (SELECT 1 FROM @" + filter + ") ON CONFLICT DO NOTHING");
+    connection.setAutoCommit(true);
+    requireRow(rowCount);
   }
 
   private long readQuantity(String expression) throws SQLException, InterruptedException {

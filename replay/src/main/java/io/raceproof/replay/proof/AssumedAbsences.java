@@ -137,6 +137,7 @@ final class AssumedAbsences {
   /** Keys of a pattern that the build also writes are its own, such as locks. */
   private Stream<Map.Entry<UnknownRead, Event>> streamUnsampledReads() {
     return commandsByRead.entrySet().stream()
+        .filter(read -> !concernsSchema(read.getKey(), read.getValue()))
         .filter(
             read ->
                 (read.getKey().sample().row() == null
@@ -145,6 +146,12 @@ final class AssumedAbsences {
                         StoreDrivers.getPattern(read.getKey().resource().withoutField()))
                     && read.getValue().accesses().stream()
                         .anyMatch(access -> access.type() == AccessType.READ));
+  }
+
+  /** A write's doubt without a key is about its table's constraints, which a fix may change. */
+  private static boolean concernsSchema(UnknownRead read, Event command) {
+    return read.resource().key().isEmpty()
+        && command.accesses().stream().anyMatch(access -> access.type() != AccessType.READ);
   }
 
   /** Each key is queried once, because production's traffic may replace its examples. */

@@ -78,7 +78,8 @@ final class Clearance {
     if (firstDoubt != null) {
       return firstDoubt;
     }
-    OverlappingCommands commands = new OverlappingCommands(context.seed());
+    // A rerun's seed is known to show the harm.
+    OverlappingCommands commands = new OverlappingCommands(context.seed(), options.recordedBuild() ? context.plan().recording().streamEvents().toList() : List.of());
     Optional<Verdict.Inconclusive> overlap =
         runs.stream().flatMap(run -> commands.findDoubt(run).stream()).findFirst();
     if (overlap.isPresent()) {

@@ -1,5 +1,6 @@
 package io.raceproof.replay.proof;
 
+import java.util.stream.Stream;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventId;
@@ -12,11 +13,15 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
-/** Finds two commands that a server may interleave, although each is one step of a schedule. */
-record OverlappingCommands(Seed seed) {
+/**
+ * Finds two commands that a server may interleave, although each is one step of a schedule.
+ *
+ * @param recorded events whose commands count even if a run performs them in two steps
+ */
+record OverlappingCommands(Seed seed, List<Event> recorded) {
   Optional<Verdict.Inconclusive> findDoubt(Run run) {
     List<Event> events = run.streamEvents().toList();
-    if (events.stream().noneMatch(OverlappingCommands::readsAndWrites)) {
+    if (Stream.concat(events.stream(), recorded.stream()).noneMatch(OverlappingCommands::readsAndWrites)) {
       return Optional.empty();
     }
     List<EventId> ids = events.stream().map(Event::getId).toList();

@@ -18,7 +18,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** A rerun decides a fix that reads a column or a row which the recording lacks, or says how. */
-class SqlFixRerunIT extends VerdictFixture {
+class SqlFixRerunIT extends SqlFixFixture {
   private static final String SCHEMA =
       """
       CREATE TABLE t_version (id BIGINT PRIMARY KEY, quantity INT NOT NULL, version INT NOT NULL);
@@ -41,7 +41,6 @@ class SqlFixRerunIT extends VerdictFixture {
       INSERT INTO t_lock VALUES (1000, 20);
       """;
 
-  private String url = "";
 
   @Test
   void clearsCorrectFixesAndNoBrokenOne() throws Exception {
@@ -114,18 +113,4 @@ class SqlFixRerunIT extends VerdictFixture {
     assertThat(directory.resolve("raceproof.log")).content().contains(remedy);
   }
 
-  @Override
-  protected List<Object> listArguments() {
-    return List.of("-cp", CLASS_PATH, SqlFixScenarios.class.getName(), servicePort, url);
-  }
-
-  private int rerunBundles(Path path, String build) throws IOException {
-    return getExitStatus("replay", path, "--config=" + writeBuildConfiguration(build));
-  }
-
-  private Path writeBuildConfiguration(String build) throws IOException {
-    return writeConfiguration(
-        "build-" + build,
-        Map.of("databases", Map.of("shop", "shop.sql"), "env", Map.of("BUILD", build)));
-  }
 }

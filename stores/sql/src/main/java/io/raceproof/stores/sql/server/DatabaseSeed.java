@@ -31,6 +31,7 @@ final class DatabaseSeed {
   private final Predicate<Event> replayed;
   private final Map<Table, List<Row>> rowsByTable = new LinkedHashMap<>();
   private List<BoundStatement> recorded = List.of();
+  private Set<String> overlappedTemplates = Set.of();
   private RecordedState state = new RecordedState(new Timeline(List.of()));
 
   DatabaseSeed(Database database, List<Event> serverEvents, Predicate<Event> replayed) {
@@ -41,6 +42,11 @@ final class DatabaseSeed {
 
   Database getDatabase() {
     return database;
+  }
+
+  /** Whether a run separates the autocommit statement {@code template} from its commit. */
+  boolean separatesCommit(String template) {
+    return overlappedTemplates.contains(template);
   }
 
   void resetDatabase() throws SQLException {
@@ -54,6 +60,7 @@ final class DatabaseSeed {
     recorded = BoundStatement.bindEvents(recordedEvents, database);
     requireTables();
     state = SeedDerivation.deriveState(recorded, replayed);
+    overlappedTemplates = SubqueryConflicts.findOverlappedTemplates(state.getReplayedStatements());
     rowsByTable.clear();
     for (Map.Entry<Table, List<Row>> entry :
         new SeedBuilder(database, state).buildRows().entrySet()) {
@@ -97,6 +104,7 @@ final class DatabaseSeed {
     List<UnknownRead> reads = new ArrayList<>();
     TimeZoneCheck.findDoubt(database, recorded, run).ifPresent(reads::add);
     reads.addAll(new UnknownReadFinder(database, state, recorded).findUnknownReads(run));
+    reads.addAll(new SubqueryConflicts(database, overlappedTemplates).listReads(run));
     return reads;
   }
 

@@ -150,13 +150,20 @@ public final class SqlDriver implements StoreDriver {
     if (!request.kind().executesStatements()) {
       return request.kind().name();
     }
+    // A replay may wrap such a write in a transaction. A recorded commit must still be repeated.
+    SqlRequest.Kind kind =
+        BoundStatement.decodeExecutions(command.operation()).stream()
+                .map(Execution::model)
+                .anyMatch(model -> model.kind().isWrite() && model.scans().size() > 1)
+            ? SqlRequest.Kind.EXECUTE
+            : request.kind();
     boolean snapshot =
-        request.kind() == SqlRequest.Kind.EXECUTE
+        kind == SqlRequest.Kind.EXECUTE
             && SqlSession.fromBytes(command.operation().seedHints()).snapshotReads();
     return request.statements().stream()
         .map(statement -> SLOT_LIST.matcher(statement.template()).replaceAll("?"))
         .distinct()
-        .collect(Collectors.joining("; ", request.kind() + (snapshot ? " SNAPSHOT " : " "), ""));
+        .collect(Collectors.joining("; ", kind + (snapshot ? " SNAPSHOT " : " "), ""));
   }
 
   @Override

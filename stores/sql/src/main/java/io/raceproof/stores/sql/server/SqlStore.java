@@ -2,6 +2,7 @@ package io.raceproof.stores.sql.server;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.raceproof.stores.sql.model.SqlRequest;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.Completion;
@@ -180,11 +181,16 @@ final class SqlStore implements PrivateStore {
 
   /**
    * Returns a pending connection with the database that it must open, or for a pending statement
-   * the one that sets its time.
+   * the one that sets its time. The implicit commit of a statement is returned only if it must be a step of its own.
    */
   @Override
-  public synchronized Operation executeOperation(Operation pending) {
-    return pending.request().isEmpty()
+  public synchronized @Nullable Operation executeOperation(Operation pending) {
+    SqlRequest request = pending.request().isEmpty() ? null : SqlRequest.fromBytes(pending.request());
+    if (request != null && request.kind() == SqlRequest.Kind.COMMIT) {
+      String template = request.statements().get(0).template();
+      return loadedSeed.seeds.values().stream().anyMatch(seed -> seed.separatesCommit(template)) ? pending : null;
+    }
+    return request == null
         ? pending.withTarget(resolveAlias(pending).toString())
         : new Operation(
             Protocol.SQL,

@@ -1,5 +1,9 @@
 package io.raceproof.stores.sql.server;
 
+import io.raceproof.protocol.event.Event;
+import io.raceproof.stores.api.RecordedTimes;
+import java.util.stream.Collectors;
+import java.util.Set;
 import io.raceproof.stores.api.StateSample;
 import io.raceproof.stores.api.UnknownRead;
 import io.raceproof.stores.sql.model.SqlRequest;
@@ -11,25 +15,53 @@ import java.util.List;
 /**
  * Finds pairs of autocommit writes whose subqueries each read what the other changes. A replay runs
  * such a statement as one step, but a server takes its snapshot before it writes.
+ *
+ * @param overlappedTemplates the statements that a replay runs as two steps instead
  */
-record SubqueryConflicts(Database database) {
+record SubqueryConflicts(Database database, Set<String> overlappedTemplates) {
+  /** Returns the templates of such pairs that overlapped in production, and both took effect. */
+  static Set<String> findOverlappedTemplates(List<BoundStatement> recorded) {
+    List<BoundStatement> writes =
+        recorded.stream()
+            .filter(write -> write.requestKind() == SqlRequest.Kind.AUTOCOMMIT)
+            .filter(write -> hasUnlockedSubquery(write) && write.getResult().hasAffectedRows())
+            .toList();
+    return writes.stream()
+        .filter(write -> writes.stream().anyMatch(other -> overlapInTime(write.event(), other.event()) && mayMissEachOther(write, other)))
+        .map(write -> write.execution().statement().template())
+        .collect(Collectors.toSet());
+  }
+
   List<UnknownRead> listReads(List<BoundStatement> run) {
     List<BoundStatement> writes =
-        run.stream().filter(SubqueryConflicts::hasUnlockedSubquery).toList();
+        run.stream().filter(write -> write.requestKind() == SqlRequest.Kind.AUTOCOMMIT || hasSeparateCommit(write)).filter(SubqueryConflicts::hasUnlockedSubquery).toList();
     List<UnknownRead> reads = new ArrayList<>();
     for (int index = 0; index < writes.size(); index++) {
       BoundStatement later = writes.get(index);
       for (BoundStatement earlier : writes.subList(0, index)) {
         if (!earlier.event().getId().equals(later.event().getId())
             && earlier.getResult().hasAffectedRows()
-            && mayChangeSubquery(earlier, later)
-            && mayChangeSubquery(later, earlier)
-            && !conflictOnRow(earlier, later)) {
+&& mayMissEachOther(earlier, later)) {
           reads.add(createRead(earlier, later));
         }
       }
     }
     return reads;
+  }
+
+  private boolean hasSeparateCommit(BoundStatement write) {
+    return write.requestKind() == SqlRequest.Kind.EXECUTE
+        && overlappedTemplates.contains(write.execution().statement().template());
+  }
+
+  private static boolean overlapInTime(Event first, Event second) {
+    return !first.getId().equals(second.getId())
+        && RecordedTimes.getLatestEndMicros(first, second) > second.position().startMicros()
+        && RecordedTimes.getLatestEndMicros(second, first) > first.position().startMicros();
+  }
+
+  private static boolean mayMissEachOther(BoundStatement earlier, BoundStatement later) {
+    return mayChangeSubquery(earlier, later) && mayChangeSubquery(later, earlier) && !conflictOnRow(earlier, later);
   }
 
   /** InnoDB locks the rows of a write's subquery from REPEATABLE READ on. */
@@ -38,8 +70,7 @@ record SubqueryConflicts(Database database) {
         statement.session().server().product().equals("postgresql")
             ? "(?i)serializable"
             : "(?i)serializable|repeatable.read";
-    return statement.requestKind() == SqlRequest.Kind.AUTOCOMMIT
-        && statement.getModel().kind().isWrite()
+    return statement.getModel().kind().isWrite()
         && statement.scans().size() > 1
         && !statement.getModel().traits().contains(StatementModel.Trait.LOCKING)
         && statement.session().server().settings().stream()
@@ -92,8 +123,9 @@ record SubqueryConflicts(Database database) {
         /* incidental= */ true,
         "The subquery of `"
             + later.execution().statement().template()
-            + "` can miss the write of a concurrent statement, but a replay runs each autocommit statement as one step",
-        "run the statement in an explicit transaction, which a replay can interleave, or guard it with a unique key",
+            + "` can miss the write of a concurrent statement, but "
+            + (hasSeparateCommit(later) ? "the recording does not show the rows that it read" : "a replay runs it as one step until two such statements overlap in production"),
+        hasSeparateCommit(later) ? "guard the statement with a lock or a unique key" : "run the statement in an explicit transaction, which a replay can interleave, or guard it with a unique key",
         List.of(),
         "",
         /* mayBeNew= */ false,

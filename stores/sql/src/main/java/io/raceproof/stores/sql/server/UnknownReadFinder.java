@@ -77,7 +77,6 @@ final class UnknownReadFinder {
         }
       }
     }
-    reads.addAll(new SubqueryConflicts(database).listReads(run));
     return reads;
   }
 
