@@ -1,5 +1,7 @@
 package io.raceproof.stores.sql.server;
 
+import io.raceproof.stores.sql.model.Operand;
+import java.sql.Types;
 import io.raceproof.stores.sql.model.SqlValue;
 import io.raceproof.stores.sql.model.StatementModel;
 import io.raceproof.stores.sql.model.StatementModel.Assignment;
@@ -145,6 +147,16 @@ final class RowHistory {
         .flatMap(write -> write.getModel().assignments().stream())
         .map(Assignment::column)
         .anyMatch(isColumn);
+  }
+
+  /** Whether {@code column} is a timestamp that each write sets to an expression such as now(). */
+  boolean isServerTimestamp(String column) {
+    int type = table.getColumn(column).type();
+    return (type == Types.TIMESTAMP || type == Types.TIMESTAMP_WITH_TIMEZONE)
+        && writes.stream()
+            .flatMap(write -> write.getModel().assignments().stream())
+            .filter(assignment -> assignment.column().equals(column))
+            .allMatch(assignment -> assignment.mode() == Assignment.Mode.SET && assignment.operand().equals(Operand.ofConstant(SqlValue.UNKNOWN)));
   }
 
   Visibility getExistence(BoundStatement reader) {

@@ -99,12 +99,12 @@ final class RowKnowledge {
 
   /**
    * Returns empty for a cell that no experiment can clear: one that the requests overwrote and read
-   * is a state of the race itself.
+   * is a state of the race itself, unless it is a time that the server supplies.
    */
   Optional<Placeholder> createPlaceholder(UnknownCell cell) {
     Table table = cell.row.getTable();
     boolean contested =
-        cell.row.isAssigned(cell.column::equals)
+        cell.row.isAssigned(cell.column::equals) && !cell.row.isServerTimestamp(cell.column)
             && state.getReplayedStatements().stream()
                 .flatMap(statement -> statement.listReadScans().stream())
                 .anyMatch(
