@@ -22,12 +22,14 @@ public final class SqlFixScenarios {
 
   private final Connection connection;
   private final String scenario;
+  private final String entityId;
   private final String filter;
 
   private SqlFixScenarios(Connection connection, String scenario, String key) {
     this.connection = connection;
     this.scenario = scenario;
-    filter = " WHERE id = " + key.split(":", -1)[1];
+    entityId = key.split(":", -1)[1];
+    filter = " WHERE id = " + entityId;
   }
 
   public static void main(String[] arguments) throws IOException, SQLException {
@@ -43,6 +45,8 @@ public final class SqlFixScenarios {
               case "flag" -> flow.sellUnderConditionalLock();
               case "claim" -> flow.sellAfterClaim();
               case "subquery" -> flow.bookUnlessBooked();
+              case "rows", "unlimited" -> flow.bookBelowLimit();
+              case "column", "guarded" -> flow.decrementAfterCheck();
               default -> flow.sellUnderLock();
             }
           }
@@ -125,14 +129,34 @@ public final class SqlFixScenarios {
   }
 
   private void bookUnlessBooked() throws SQLException {
-    String id = execute("SELECT id FROM products" + filter);
     if (!BUILD.isEmpty()) {
       connection.setAutoCommit(false);
       execute("SELECT id FROM products" + filter + " FOR UPDATE");
     }
-    String rowCount = execute("INSERT INTO @ (id) SELECT " + id + " WHERE NOT EXISTS (SELECT 1 FROM @" + filter + ") ON CONFLICT DO NOTHING");
+    String rowCount =
+        execute(
+            "INSERT INTO @ (id) SELECT "
+                + entityId
+                + " WHERE NOT EXISTS (SELECT 1 FROM @"
+                + filter
+                + ") ON CONFLICT DO NOTHING");
     connection.setAutoCommit(true);
     requireRow(rowCount);
+  }
+
+  private void bookBelowLimit() throws SQLException, InterruptedException {
+    long rowCount = Long.parseLong(execute("SELECT count(*) FROM @" + filter));
+    if (scenario.equals("rows") && rowCount >= 5) {
+      throw new ScenarioServer.Refusal();
+    }
+    Thread.sleep(OVERLAP_MILLIS);
+    execute("INSERT INTO @ (id) VALUES (" + entityId + ")");
+  }
+
+  private void decrementAfterCheck() throws SQLException, InterruptedException {
+    readQuantity("quantity");
+    String guard = scenario.equals("guarded") ? " AND quantity >= 3" : "";
+    requireRow(execute("UPDATE @ SET quantity = quantity - 3" + filter + guard));
   }
 
   private long readQuantity(String expression) throws SQLException, InterruptedException {

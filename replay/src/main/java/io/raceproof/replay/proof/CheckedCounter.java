@@ -4,7 +4,6 @@ import io.raceproof.oracle.outcome.Tokens;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.AccessType;
-import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.ValueSummary;
 import io.raceproof.protocol.finding.SandboxException;
@@ -16,12 +15,13 @@ import io.raceproof.replay.schedule.LiveSetGrewException;
 import io.raceproof.replay.schedule.RunContext;
 import io.raceproof.replay.schedule.Schedule;
 import io.raceproof.replay.schedule.Scheduler;
-import io.raceproof.stores.api.Seed;
-import io.raceproof.stores.api.UnknownRead;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,7 +31,7 @@ import java.util.stream.Stream;
  * alike, so only runs that start at the limit can show whether the check holds.
  */
 record CheckedCounter(Resource cell) {
-  private static final long MAX_DISTANCE = 1_000_000;
+  static final long MAX_DISTANCE = 1_000_000;
 
   static Optional<CheckedCounter> find(ReplayPlan plan) {
     return plan.actors().size() != 2
@@ -67,7 +67,15 @@ record CheckedCounter(Resource cell) {
    *
    * @param recorded whether production's counter had that value
    */
-  record Limit(BigDecimal value, boolean recorded) {}
+  record Limit(BigDecimal value, boolean recorded) {
+    /** Returns the prefix of a reason that depends on this value; empty if it is recorded. */
+    String describeAssumption(ReplayPlan plan) {
+      return recorded
+          ? ""
+          : "If %s starts at %s, which the recording does not show: "
+              .formatted(plan.contested().key(), value.toPlainString());
+    }
+  }
 
   /** Finds the limit by bisection, unless there is none or the seed of {@code context} is at it. */
   Optional<Limit> findLimit(RunContext context) throws IOException {
@@ -85,20 +93,16 @@ record CheckedCounter(Resource cell) {
     }
     int larger = steps.get(0).abs().compareTo(steps.get(1).abs()) >= 0 ? 0 : 1;
     BigDecimal direction = BigDecimal.valueOf(steps.get(0).signum());
-    long accepted = 0;
-    long refused = MAX_DISTANCE + (direction.signum() < 0 ? start.abs().longValue() : 0);
-    if (addsFrom(context, larger, start.add(direction.multiply(BigDecimal.valueOf(refused))))) {
+    LongFunction<BigDecimal> moveBy =
+        distance -> start.add(direction.multiply(BigDecimal.valueOf(distance)));
+    OptionalLong accepted =
+        findLastAccepted(
+            MAX_DISTANCE + (direction.signum() < 0 ? start.abs().longValue() : 0),
+            distance -> addsFrom(context, larger, moveBy.apply(distance)));
+    if (accepted.isEmpty()) {
       return Optional.empty();
     }
-    while (refused - accepted > 1) {
-      long distance = accepted + Math.min(accepted + 1, (refused - accepted) / 2);
-      if (addsFrom(context, larger, start.add(direction.multiply(BigDecimal.valueOf(distance))))) {
-        accepted = distance;
-      } else {
-        refused = distance;
-      }
-    }
-    BigDecimal last = start.add(direction.multiply(BigDecimal.valueOf(accepted)));
+    BigDecimal last = moveBy.apply(accepted.getAsLong());
     Predicate<BigDecimal> atLimit =
         value -> {
           BigDecimal margin = last.subtract(value).multiply(direction);
@@ -114,6 +118,24 @@ record CheckedCounter(Resource cell) {
                 .orElse(new Limit(last, /* recorded= */ false)));
   }
 
+  /** Takes distance 0 as accepted, and returns empty if {@code maxDistance} is accepted too. */
+  static OptionalLong findLastAccepted(long maxDistance, LongPredicate isAccepted) {
+    if (isAccepted.test(maxDistance)) {
+      return OptionalLong.empty();
+    }
+    long accepted = 0;
+    long refused = maxDistance;
+    while (refused - accepted > 1) {
+      long distance = accepted + Math.min(accepted + 1, (refused - accepted) / 2);
+      if (isAccepted.test(distance)) {
+        accepted = distance;
+      } else {
+        refused = distance;
+      }
+    }
+    return OptionalLong.of(accepted);
+  }
+
   Optional<BigDecimal> findNumber(StoreState state) {
     return state.findValue(cell).stream()
         .flatMap(value -> value.elements().stream())
@@ -124,31 +146,19 @@ record CheckedCounter(Resource cell) {
 
   /** Returns {@code context} with a seed in which the counter has {@code value}. */
   RunContext startFrom(RunContext context, BigDecimal value) {
-    Seed original = context.seed();
     return context.withEditedSeed(
-        new Seed() {
-          @Override
-          public void resetStores() throws IOException {
-            original.resetStores();
-            StoreState state = context.stores().snapshotState();
-            for (StoreState.Entry entry : state.entries()) {
-              if (entry.key().overlaps(cell)
-                  && findNumber(state).filter(old -> old.compareTo(value) != 0).isPresent()) {
-                context.stores().replaceEntry(replaceNumber(entry, value));
+        new EditedSeed(
+            context.seed(),
+            /* reportsUnknownReads= */ true,
+            () -> {
+              StoreState state = context.stores().snapshotState();
+              for (StoreState.Entry entry : state.entries()) {
+                if (entry.key().overlaps(cell)
+                    && findNumber(state).filter(old -> old.compareTo(value) != 0).isPresent()) {
+                  context.stores().replaceEntry(replaceNumber(entry, value));
+                }
               }
-            }
-          }
-
-          @Override
-          public List<UnknownRead> findUnknownReads(List<Event> runEvents) {
-            return original.findUnknownReads(runEvents);
-          }
-
-          @Override
-          public List<Event> resolveAccesses(List<Event> runEvents) throws IOException {
-            return original.resolveAccesses(runEvents);
-          }
-        });
+            }));
   }
 
   private boolean addsFrom(RunContext context, int actor, BigDecimal value) {

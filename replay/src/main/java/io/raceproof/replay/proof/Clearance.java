@@ -79,7 +79,12 @@ final class Clearance {
       return firstDoubt;
     }
     // A rerun's seed is known to show the harm.
-    OverlappingCommands commands = new OverlappingCommands(context.seed(), options.recordedBuild() ? context.plan().recording().streamEvents().toList() : List.of());
+    OverlappingCommands commands =
+        new OverlappingCommands(
+            context.seed(),
+            options.recordedBuild()
+                ? context.plan().recording().streamEvents().toList()
+                : List.of());
     Optional<Verdict.Inconclusive> overlap =
         runs.stream().flatMap(run -> commands.findDoubt(run).stream()).findFirst();
     if (overlap.isPresent()) {

@@ -1,6 +1,5 @@
 package io.raceproof.replay.proof;
 
-import java.util.stream.Stream;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventId;
@@ -12,6 +11,7 @@ import io.raceproof.stores.api.Seed;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Finds two commands that a server may interleave, although each is one step of a schedule.
@@ -21,7 +21,8 @@ import java.util.stream.IntStream;
 record OverlappingCommands(Seed seed, List<Event> recorded) {
   Optional<Verdict.Inconclusive> findDoubt(Run run) {
     List<Event> events = run.streamEvents().toList();
-    if (Stream.concat(events.stream(), recorded.stream()).noneMatch(OverlappingCommands::readsAndWrites)) {
+    if (Stream.concat(events.stream(), recorded.stream())
+        .noneMatch(OverlappingCommands::readsAndWrites)) {
       return Optional.empty();
     }
     List<EventId> ids = events.stream().map(Event::getId).toList();

@@ -69,13 +69,7 @@ record PathCoverage(ReplayPlan plan, @Nullable Proof rerunProof) {
    */
   Optional<Verdict.Inconclusive> findUnexplainedAnomaly(List<Run> runs) {
     List<Work> work = listWork();
-    boolean overlapped =
-        haveSharedBasis(
-            plan.eventsByActor().get(0),
-            plan.eventsByActor().get(1),
-            (read, write) ->
-                Events.isCertainlyBefore(
-                    read.position().endMicros(), read, write.position().startMicros(), write));
+    boolean overlapped = hasOverlappedUpdates();
     return hasInterveningWriter()
             || runs.stream()
                 .anyMatch(
@@ -84,6 +78,16 @@ record PathCoverage(ReplayPlan plan, @Nullable Proof rerunProof) {
                             && (!overlapped || haveSharedBasis(run)))
         ? Optional.empty()
         : Optional.of(createExclusionDoubt());
+  }
+
+  /** Whether in production each of two actors wrote after a read that lacked the other's write. */
+  boolean hasOverlappedUpdates() {
+    return haveSharedBasis(
+        plan.eventsByActor().get(0),
+        plan.eventsByActor().get(1),
+        (read, write) ->
+            Events.isCertainlyBefore(
+                read.position().endMicros(), read, write.position().startMicros(), write));
   }
 
   /**

@@ -348,6 +348,9 @@ public final class Prover {
           verdict instanceof Verdict.Refuted && sharesCheck && counter.isPresent()
               ? counter.get().findLimit(context)
               : Optional.empty();
+      if (verdict instanceof Verdict.Refuted && options.isFirstSearch() && untested.isEmpty()) {
+        return AccumulatorLimit.findDoubt(context, options).orElse(verdict);
+      }
       return untested.map(value -> explorePlan(plan, options.withLimit(value))).orElse(verdict);
     } catch (LiveSetGrewException e) {
       return explorePlan(plan, options);

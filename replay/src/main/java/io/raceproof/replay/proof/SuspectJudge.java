@@ -108,16 +108,14 @@ final class SuspectJudge {
       clearance.addBenignRun(harmless.reason());
     } else if (judgment instanceof Judgment.Undecided undecided) {
       runSurplusCalleesLive(suspect);
-      clearance.addDoubt(new Verdict.Inconclusive(undecided.reason(), undecided.remedy()));
+      clearance.addDoubt(
+          new Verdict.Inconclusive(
+              (limit == null ? "" : limit.describeAssumption(plan)) + undecided.reason(),
+              undecided.remedy()));
     } else if (judgment instanceof Judgment.Harmful harmful && limit != null && !limit.recorded()) {
       clearance.addDoubt(
           new Verdict.Inconclusive(
-              "If "
-                  + plan.contested().key()
-                  + " starts at "
-                  + limit.value().toPlainString()
-                  + ", which the recording does not show: "
-                  + harmful.diagnosis().summary(),
+              limit.describeAssumption(plan) + harmful.diagnosis().summary(),
               "wait for an occurrence at that value"));
     } else if (judgment instanceof Judgment.Harmful harmful && belongsToAnotherSignature(harmful)) {
       foreignHarms.add(first);

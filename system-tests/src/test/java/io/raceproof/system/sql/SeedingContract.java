@@ -655,10 +655,17 @@ abstract class SeedingContract extends RecordingContract {
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', quoteCharacter = '"', value = {"1 | now()", "0 | '2027-03-04 05:06:07'"})
-  void testsAnOverwrittenTimeOnlyIfTheServerSuppliesIt(int placeholderCount, String time) throws IOException {
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {"1 | now()", "0 | '2027-03-04 05:06:07'"})
+  void testsAnOverwrittenTimeOnlyIfTheServerSuppliesIt(int placeholderCount, String time)
+      throws IOException {
     String query = "SELECT joined_at FROM customers WHERE id = 5";
-    Seed seed = deriveSeed(recordRequest(production, "UPDATE customers SET joined_at = " + time + " WHERE id = 5", query));
+    Seed seed =
+        deriveSeed(
+            recordRequest(
+                production, "UPDATE customers SET joined_at = " + time + " WHERE id = 5", query));
 
     assertThat(seed.findUnknownReads(recordRequest(sandbox, query)))
         .singleElement()

@@ -1,19 +1,16 @@
 package io.raceproof.system.store;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.example.deployed.SqlFixScenarios;
-import com.fasterxml.jackson.databind.JsonNode;
-import io.raceproof.stores.api.StoreSet;
-import io.raceproof.system.LocalServers;
-import io.raceproof.system.sql.SqlFixture;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.DriverManager;
-import java.util.HashMap;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
+import java.util.concurrent.CompletableFuture;
 
 /** Runs the builds of {@link SqlFixScenarios} with the schema in shop.sql. */
 abstract class SqlFixFixture extends VerdictFixture {
@@ -32,5 +29,26 @@ abstract class SqlFixFixture extends VerdictFixture {
     return writeConfiguration(
         "build-" + build,
         Map.of("databases", Map.of("shop", "shop.sql"), "env", Map.of("BUILD", build)));
+  }
+
+  /** Holds the lock that {@code lockStatement} takes until both requests wait for it. */
+  final void sendOverlappingRequests(String scenario, Connection connection, String lockStatement)
+      throws SQLException {
+    connection.createStatement().execute("BEGIN; " + lockStatement);
+    List<CompletableFuture<Integer>> statuses =
+        List.of(sendRequest(scenario, ENTITY_ID), sendRequest(scenario, ENTITY_ID));
+    awaitWhileRunning().until(() -> countLockWaits(connection) == statuses.size());
+    connection.createStatement().execute("COMMIT");
+    assertThat(statuses).map(CompletableFuture::join).containsOnly(204);
+  }
+
+  private static int countLockWaits(Connection connection) throws SQLException {
+    try (ResultSet rows =
+        connection
+            .createStatement()
+            .executeQuery("SELECT count(*) FROM pg_locks WHERE NOT granted")) {
+      rows.next();
+      return rows.getInt(1);
+    }
   }
 }

@@ -2,7 +2,6 @@ package io.raceproof.system.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.example.deployed.SqlFixScenarios;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.raceproof.stores.api.StoreSet;
 import io.raceproof.system.LocalServers;
@@ -40,7 +39,6 @@ class SqlFixRerunIT extends SqlFixFixture {
       INSERT INTO products VALUES (1000);
       INSERT INTO t_lock VALUES (1000, 20);
       """;
-
 
   @Test
   void clearsCorrectFixesAndNoBrokenOne() throws Exception {
@@ -112,5 +110,4 @@ class SqlFixRerunIT extends SqlFixFixture {
     assertThat(getExitStatus("replay", bundle, "--config=" + configuration)).isEqualTo(3);
     assertThat(directory.resolve("raceproof.log")).content().contains(remedy);
   }
-
 }

@@ -2,23 +2,15 @@ package io.raceproof.system.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.example.deployed.SqlFixScenarios;
-import com.fasterxml.jackson.databind.JsonNode;
 import io.raceproof.stores.api.StoreSet;
 import io.raceproof.system.LocalServers;
 import io.raceproof.system.sql.SqlFixture;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
-import java.sql.ResultSet;
-import java.sql.SQLException;
-import java.util.concurrent.CompletableFuture;
 
 /** Two autocommit statements whose subqueries missed each other's row are proven. */
 class SubqueryRaceIT extends SqlFixFixture {
@@ -40,10 +32,12 @@ class SubqueryRaceIT extends SqlFixFixture {
         startService(writeBuildConfiguration(""));
         // Loads the SQL parser.
         assertThat(sendRequest("subquery", 1).join()).isEqualTo(204);
-        sendOverlappingRequests(connection);
+        // Each insert has evaluated its subquery when its foreign key waits for this lock.
+        sendOverlappingRequests("subquery", connection, "SELECT FROM products FOR UPDATE");
       }
       waitForVerdicts(List.of("subquery"), List.of(), "refuted");
-      String id = runRaceproof("findings", "--json", getApiOption()).path(0).required("id").asText();
+      String id =
+          runRaceproof("findings", "--json", getApiOption()).path(0).required("id").asText();
       assertThat(getExitStatus("export", id, "--output=" + bundle, getApiOption())).isZero();
       stopCluster();
     }
@@ -53,23 +47,4 @@ class SubqueryRaceIT extends SqlFixFixture {
     Files.writeString(schema, SCHEMA + "CREATE UNIQUE INDEX ON t_subquery (id);");
     assertThat(rerunBundles(bundle, "")).as("log in %s", directory).isZero();
   }
-
-  /** Each insert has evaluated its subquery when its foreign key waits for the product's lock. */
-  private void sendOverlappingRequests(Connection connection) throws SQLException {
-    connection.createStatement().execute("BEGIN; SELECT FROM products FOR UPDATE");
-    List<CompletableFuture<Integer>> statuses =
-        List.of(sendRequest("subquery", ENTITY_ID), sendRequest("subquery", ENTITY_ID));
-    awaitWhileRunning().until(() -> countLockWaits(connection) == statuses.size());
-    connection.createStatement().execute("COMMIT");
-    assertThat(statuses).map(CompletableFuture::join).containsOnly(204);
-  }
-
-  private static int countLockWaits(Connection connection) throws SQLException {
-    try (ResultSet rows =
-        connection.createStatement().executeQuery("SELECT count(*) FROM pg_locks WHERE NOT granted")) {
-      rows.next();
-      return rows.getInt(1);
-    }
-  }
-
 }

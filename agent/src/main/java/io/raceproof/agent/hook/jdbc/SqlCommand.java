@@ -80,13 +80,20 @@ final class SqlCommand {
 
   /** Asks the sandbox whether the implicit commit of {@code statements} is a step of its own. */
   private boolean hasSeparateCommit(List<SqlStatement> statements) {
-    if (!AgentRuntime.getBackend().isReplay() || header.kind() != SqlRequest.Kind.AUTOCOMMIT || statements.size() != 1) {
+    if (!AgentRuntime.getBackend().isReplay()
+        || header.kind() != SqlRequest.Kind.AUTOCOMMIT
+        || statements.size() != 1) {
       return false;
     }
     StatementModel model = Templates.getModel(statements.get(0));
     return model.kind().isWrite()
         && model.scans().size() > 1
-        && AgentRuntime.getBackend().executeOperation(createStep(SqlRequest.Kind.COMMIT, 0).header.createOperation(statements, Bytes.EMPTY, Completion.PENDING, null)) != null;
+        && AgentRuntime.getBackend()
+                .executeOperation(
+                    createStep(SqlRequest.Kind.COMMIT, 0)
+                        .header
+                        .createOperation(statements, Bytes.EMPTY, Completion.PENDING, null))
+            != null;
   }
 
   /** Lets a schedule run other steps between an autocommit statement and its commit. */
@@ -95,20 +102,30 @@ final class SqlCommand {
     Transaction transaction = new Transaction();
     try (Statement boundary = source.getConnection().createStatement()) {
       DriverCall commit =
-          new DriverCall(boundary, Statement.class.getMethod("execute", String.class), new Object[] {"COMMIT"});
+          new DriverCall(
+              boundary,
+              Statement.class.getMethod("execute", String.class),
+              new Object[] {"COMMIT"});
       boundary.execute("BEGIN");
       try {
-        return createStep(SqlRequest.Kind.EXECUTE, transaction.getId()).executeStatements(statements, source, call, transaction::addExecution);
+        return createStep(SqlRequest.Kind.EXECUTE, transaction.getId())
+            .executeStatements(statements, source, call, transaction::addExecution);
       } finally {
         transaction.endTransaction(true);
-        var unused = createStep(SqlRequest.Kind.COMMIT, transaction.getId()).settleWrites(transaction.getWrites(), commit);
+        var unused =
+            createStep(SqlRequest.Kind.COMMIT, transaction.getId())
+                .settleWrites(transaction.getWrites(), commit);
       }
     }
   }
 
   private SqlCommand createStep(SqlRequest.Kind kind, long transactionId) {
     SqlSession session = header.session();
-    return new SqlCommand(header.identity(), new SqlSession(session.server(), transactionId, session.snapshotReads()), kind, header.tables());
+    return new SqlCommand(
+        header.identity(),
+        new SqlSession(session.server(), transactionId, session.snapshotReads()),
+        kind,
+        header.tables());
   }
 
   @Nullable Object executeStatements(

@@ -27,6 +27,12 @@ public interface PrivateStore extends PrivateServer {
     replaceEntry(entry);
   }
 
+  /**
+   * Adds {@code count} copies of the row {@code entry}, with new values in the unique columns in
+   * which it differs from {@code other}. A store without rows adds nothing.
+   */
+  default void addCopies(StoreState.Entry entry, StoreState.Entry other, int count) {}
+
   /** Deletes {@code key}, which is named as in a snapshot. */
   default void deleteEntry(Resource key) throws IOException {}
 

@@ -295,6 +295,12 @@ public final class StoreSet implements Closeable {
     }
   }
 
+  /** As {@link PrivateStore#addCopies}, on whichever server holds the key. */
+  public synchronized void addCopies(StoreState.Entry entry, StoreState.Entry other, int count) {
+    listStores(root -> names.isHeldBy(entry.key(), root))
+        .forEach(store -> store.addCopies(entry, other, count));
+  }
+
   /** As {@link PrivateStore#deleteEntry}, on whichever server holds the key. */
   public synchronized void deleteEntry(Resource key) throws IOException {
     for (PrivateStore store : listStores(root -> names.isHeldBy(key, root))) {

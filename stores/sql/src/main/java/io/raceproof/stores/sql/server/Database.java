@@ -135,6 +135,19 @@ final class Database implements AutoCloseable {
     }
   }
 
+  void addCopies(Resource key, StoredValue value, StoredValue other, int count)
+      throws SQLException {
+    for (Table table : listTablesOf(key)) {
+      insertRows(
+          table,
+          RowSamples.copyRow(
+              table,
+              codec.decodeRows(table, value).get(0),
+              codec.decodeRows(table, other).get(0),
+              count));
+    }
+  }
+
   /**
    * The server may have had another name when this database was created: its address, or its name
    * before a failover.

@@ -1,12 +1,12 @@
 package io.raceproof.stores.sql.server;
 
 import io.raceproof.stores.sql.model.Operand;
-import java.sql.Types;
 import io.raceproof.stores.sql.model.SqlValue;
 import io.raceproof.stores.sql.model.StatementModel;
 import io.raceproof.stores.sql.model.StatementModel.Assignment;
 import io.raceproof.stores.sql.server.Timeline.Visibility;
 import java.math.BigDecimal;
+import java.sql.Types;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -156,7 +156,10 @@ final class RowHistory {
         && writes.stream()
             .flatMap(write -> write.getModel().assignments().stream())
             .filter(assignment -> assignment.column().equals(column))
-            .allMatch(assignment -> assignment.mode() == Assignment.Mode.SET && assignment.operand().equals(Operand.ofConstant(SqlValue.UNKNOWN)));
+            .allMatch(
+                assignment ->
+                    assignment.mode() == Assignment.Mode.SET
+                        && assignment.operand().equals(Operand.ofConstant(SqlValue.UNKNOWN)));
   }
 
   Visibility getExistence(BoundStatement reader) {

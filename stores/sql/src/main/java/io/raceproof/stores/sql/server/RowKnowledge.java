@@ -104,7 +104,8 @@ final class RowKnowledge {
   Optional<Placeholder> createPlaceholder(UnknownCell cell) {
     Table table = cell.row.getTable();
     boolean contested =
-        cell.row.isAssigned(cell.column::equals) && !cell.row.isServerTimestamp(cell.column)
+        cell.row.isAssigned(cell.column::equals)
+            && !cell.row.isServerTimestamp(cell.column)
             && state.getReplayedStatements().stream()
                 .flatMap(statement -> statement.listReadScans().stream())
                 .anyMatch(

@@ -8,6 +8,7 @@ import io.raceproof.stores.sql.model.SqlValue;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Proposes the rows and values that a rerun tries where a fix reads what the recording lacks. */
@@ -75,6 +76,23 @@ record RowSamples(Database database, RowKnowledge knowledge) {
             row ->
                 table.uniqueKeys().stream().filter(row::hasValues).limit(1).map(row::selectColumns))
         .map(key -> createEntry(table, completeRow(table, key, key)))
+        .toList();
+  }
+
+  /** Each copy has new values in the unique columns in which {@code other} differs. */
+  static List<Row> copyRow(Table table, Row row, Row other, int count) {
+    List<String> variedColumns =
+        table.listColumnNames().stream()
+            .filter(
+                column ->
+                    table.isUnique(column) && !row.getValue(column).equals(other.getValue(column)))
+            .toList();
+    return IntStream.range(0, count)
+        .mapToObj(
+            index ->
+                createValues(table, FIRST_SERIAL_NUMBER + index)
+                    .selectColumns(variedColumns)
+                    .withDefaults(row))
         .toList();
   }
 

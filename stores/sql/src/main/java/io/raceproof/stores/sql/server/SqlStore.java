@@ -2,7 +2,6 @@ package io.raceproof.stores.sql.server;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.raceproof.stores.sql.model.SqlRequest;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.Completion;
@@ -22,6 +21,7 @@ import io.raceproof.stores.sql.model.Execution;
 import io.raceproof.stores.sql.model.SessionDefaults;
 import io.raceproof.stores.sql.model.SqlDialect;
 import io.raceproof.stores.sql.model.SqlIdentity;
+import io.raceproof.stores.sql.model.SqlRequest;
 import io.raceproof.stores.sql.model.SqlRoute;
 import io.raceproof.stores.sql.model.SqlSession;
 import io.raceproof.stores.sql.model.TableScan;
@@ -181,14 +181,18 @@ final class SqlStore implements PrivateStore {
 
   /**
    * Returns a pending connection with the database that it must open, or for a pending statement
-   * the one that sets its time. The implicit commit of a statement is returned only if it must be a step of its own.
+   * the one that sets its time. The implicit commit of a statement is returned only if it must be a
+   * step of its own.
    */
   @Override
   public synchronized @Nullable Operation executeOperation(Operation pending) {
-    SqlRequest request = pending.request().isEmpty() ? null : SqlRequest.fromBytes(pending.request());
+    SqlRequest request =
+        pending.request().isEmpty() ? null : SqlRequest.fromBytes(pending.request());
     if (request != null && request.kind() == SqlRequest.Kind.COMMIT) {
       String template = request.statements().get(0).template();
-      return loadedSeed.seeds.values().stream().anyMatch(seed -> seed.separatesCommit(template)) ? pending : null;
+      return loadedSeed.seeds.values().stream().anyMatch(seed -> seed.separatesCommit(template))
+          ? pending
+          : null;
     }
     return request == null
         ? pending.withTarget(resolveAlias(pending).toString())
@@ -260,6 +264,12 @@ final class SqlStore implements PrivateStore {
   @Override
   public synchronized void addEntry(StoreState.Entry entry) {
     loadedSeed.forEachDatabase(seed -> seed.getDatabase().addEntry(entry.key(), entry.value()));
+  }
+
+  @Override
+  public synchronized void addCopies(StoreState.Entry entry, StoreState.Entry other, int count) {
+    loadedSeed.forEachDatabase(
+        seed -> seed.getDatabase().addCopies(entry.key(), entry.value(), other.value(), count));
   }
 
   @Override

@@ -2,8 +2,6 @@ package io.raceproof.stores.sql.server;
 
 import io.raceproof.protocol.event.Event;
 import io.raceproof.stores.api.RecordedTimes;
-import java.util.stream.Collectors;
-import java.util.Set;
 import io.raceproof.stores.api.StateSample;
 import io.raceproof.stores.api.UnknownRead;
 import io.raceproof.stores.sql.model.SqlRequest;
@@ -11,6 +9,8 @@ import io.raceproof.stores.sql.model.StatementModel;
 import io.raceproof.stores.sql.model.StatementModel.Kind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Finds pairs of autocommit writes whose subqueries each read what the other changes. A replay runs
@@ -27,21 +27,32 @@ record SubqueryConflicts(Database database, Set<String> overlappedTemplates) {
             .filter(write -> hasUnlockedSubquery(write) && write.getResult().hasAffectedRows())
             .toList();
     return writes.stream()
-        .filter(write -> writes.stream().anyMatch(other -> overlapInTime(write.event(), other.event()) && mayMissEachOther(write, other)))
+        .filter(
+            write ->
+                writes.stream()
+                    .anyMatch(
+                        other ->
+                            overlapInTime(write.event(), other.event())
+                                && mayMissEachOther(write, other)))
         .map(write -> write.execution().statement().template())
         .collect(Collectors.toSet());
   }
 
   List<UnknownRead> listReads(List<BoundStatement> run) {
     List<BoundStatement> writes =
-        run.stream().filter(write -> write.requestKind() == SqlRequest.Kind.AUTOCOMMIT || hasSeparateCommit(write)).filter(SubqueryConflicts::hasUnlockedSubquery).toList();
+        run.stream()
+            .filter(
+                write ->
+                    write.requestKind() == SqlRequest.Kind.AUTOCOMMIT || hasSeparateCommit(write))
+            .filter(SubqueryConflicts::hasUnlockedSubquery)
+            .toList();
     List<UnknownRead> reads = new ArrayList<>();
     for (int index = 0; index < writes.size(); index++) {
       BoundStatement later = writes.get(index);
       for (BoundStatement earlier : writes.subList(0, index)) {
         if (!earlier.event().getId().equals(later.event().getId())
             && earlier.getResult().hasAffectedRows()
-&& mayMissEachOther(earlier, later)) {
+            && mayMissEachOther(earlier, later)) {
           reads.add(createRead(earlier, later));
         }
       }
@@ -61,7 +72,9 @@ record SubqueryConflicts(Database database, Set<String> overlappedTemplates) {
   }
 
   private static boolean mayMissEachOther(BoundStatement earlier, BoundStatement later) {
-    return mayChangeSubquery(earlier, later) && mayChangeSubquery(later, earlier) && !conflictOnRow(earlier, later);
+    return mayChangeSubquery(earlier, later)
+        && mayChangeSubquery(later, earlier)
+        && !conflictOnRow(earlier, later);
   }
 
   /** InnoDB locks the rows of a write's subquery from REPEATABLE READ on. */
@@ -124,8 +137,12 @@ record SubqueryConflicts(Database database, Set<String> overlappedTemplates) {
         "The subquery of `"
             + later.execution().statement().template()
             + "` can miss the write of a concurrent statement, but "
-            + (hasSeparateCommit(later) ? "the recording does not show the rows that it read" : "a replay runs it as one step until two such statements overlap in production"),
-        hasSeparateCommit(later) ? "guard the statement with a lock or a unique key" : "run the statement in an explicit transaction, which a replay can interleave, or guard it with a unique key",
+            + (hasSeparateCommit(later)
+                ? "the recording does not show the rows that it read"
+                : "a replay runs it as one step until two such statements overlap in production"),
+        hasSeparateCommit(later)
+            ? "guard the statement with a lock or a unique key"
+            : "run the statement in an explicit transaction, which a replay can interleave, or guard it with a unique key",
         List.of(),
         "",
         /* mayBeNew= */ false,

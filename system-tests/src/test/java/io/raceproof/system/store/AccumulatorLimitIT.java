@@ -1,0 +1,53 @@
+package io.raceproof.system.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raceproof.stores.api.StoreSet;
+import io.raceproof.system.LocalServers;
+import io.raceproof.system.sql.SqlFixture;
+import java.nio.file.Files;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Two requests far from a limit clear its check only if it also holds at the limit. */
+class AccumulatorLimitIT extends SqlFixFixture {
+  private static final String SCHEMA =
+      """
+      CREATE TABLE t_rows (number BIGSERIAL PRIMARY KEY, id BIGINT NOT NULL);
+      CREATE TABLE t_unlimited (number BIGSERIAL PRIMARY KEY, id BIGINT NOT NULL);
+      CREATE TABLE t_column (id BIGINT PRIMARY KEY, quantity INT NOT NULL);
+      CREATE TABLE t_guarded (id BIGINT PRIMARY KEY, quantity INT NOT NULL);
+      """;
+  private static final String ROWS =
+      """
+      INSERT INTO t_column VALUES (1, 20), (1000, 20);
+      INSERT INTO t_guarded VALUES (1, 20), (1000, 20);
+      """;
+
+  @Test
+  void refutesOnlyChecksThatHoldAtTheirLimit() throws Exception {
+    Files.writeString(directory.resolve("shop.sql"), SCHEMA);
+    try (StoreSet production =
+        SqlFixture.createStores(Files.createDirectory(directory.resolve("servers")))) {
+      url = LocalServers.startDatabase(production, "postgresql");
+      try (Connection connection = DriverManager.getConnection(url, "root", "")) {
+        connection.createStatement().execute(SCHEMA + ROWS);
+        startService(writeBuildConfiguration(""));
+        for (String scenario : List.of("rows", "unlimited", "column", "guarded")) {
+          // Parses the scenario's statements.
+          assertThat(sendRequest(scenario, 1).join()).isEqualTo(204);
+          sendOverlappingRequests(scenario, connection, "LOCK t_" + scenario + " IN SHARE MODE");
+        }
+      }
+
+      waitForVerdicts(List.of(), List.of("unlimited", "guarded"), "refuted");
+      waitForVerdicts(List.of(), List.of("rows", "column"), "inconclusive");
+      assertThat(listFindings().findValuesAsText("reason"))
+          .filteredOn(reason -> reason.startsWith("If "))
+          .map(reason -> reason.substring(0, reason.indexOf(',')))
+          .containsOnly("If t_rows:id=1000 starts at 4", "If t_column:id=1000 starts at 5");
+    }
+  }
+}
