@@ -3,5 +3,5 @@
 - **Found by** the clients' tester, a model, with `delayedExecutor` around `unconfigurableExecutorService`.
 - **Cause.** Every JDK executor but `ThreadPoolExecutor` got a wrapper of the command, which is not `Comparable`.
 - **Fix.** Only those that never expose a command get one: fork-join pools, schedulers and thread-per-task executors.
-- **Cost.** A delayed command on a wrapped fork-join pool leaves its trace.
+- **Cost.** It caused [a regression](bug-late-delayed-and-queue-names.md).
 - **Test.** `ConcurrencyIT`: `delayed-wrapped-pool`.

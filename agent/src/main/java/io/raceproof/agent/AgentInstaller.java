@@ -55,7 +55,7 @@ public final class AgentInstaller {
     List<Hook> hooks = new ArrayList<>(Hooks.ALL);
     String replayEnvironment = System.getenv(ReplayEnvironment.VARIABLE);
     if (replayEnvironment == null) {
-      JdkInternals.openPackages(instrumentation, "java.net", "sun.nio.ch");
+      JdkInternals.openPackages(instrumentation, "java.net", "java.util.concurrent", "sun.nio.ch");
       Redactor redactor =
           Redactor.create(
               AgentSettings.getCredentialsDirectory(), AgentSettings.getRedactedFields());

@@ -338,6 +338,16 @@ public final class ConcurrencyApp {
     addWorker("super-add", superAdded::addWork, () -> superAdded.take());
     WorkQueue superTaken = new WorkQueue();
     addWorker("super-take", superTaken::putWork, superTaken::takeWork);
+    Executor delayedForkJoin =
+        CompletableFuture.delayedExecutor(
+            1,
+            TimeUnit.MILLISECONDS,
+            Executors.unconfigurableExecutorService(ForkJoinPool.commonPool()));
+    addIdiom(
+        "delayed-twice",
+        () ->
+            CompletableFuture.delayedExecutor(1, TimeUnit.MILLISECONDS, delayedForkJoin)
+                .execute(() -> mark("inner")));
     addIdiom("delayed-wrapped-pool", this::executeOnWrappedPool);
     addMonitoredWorker("early-monitor", unused -> {}, () -> mark("early-backlog"));
     addPeekingWorker("peek", () -> mark("inner"), () -> {});

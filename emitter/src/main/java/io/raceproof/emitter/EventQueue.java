@@ -36,7 +36,8 @@ final class EventQueue {
   private @Nullable DeferredEvent oldestUnbuilt;
   private long heldBytes;
 
-  private record BuiltEvent(Event event, EventHold hold, long sizeBytes) {}
+  /** {@code sizeBytes} includes {@code holdBytes}, which the limits of extended holds omit. */
+  private record BuiltEvent(Event event, EventHold hold, long sizeBytes, long holdBytes) {}
 
   EventQueue(long capacityBytes, MemoryBudget budget) {
     this.budget = budget;
@@ -91,12 +92,13 @@ final class EventQueue {
         addedBytes -= deferred.sizeBytes;
         if (builder.test(deferred)) {
           Event event = Objects.requireNonNull(deferred.event);
+          long holdBytes = deferred.hold.takeAddedBytes();
           long sizeBytes =
               DeferredEvent.OVERHEAD_BYTES
-                  + deferred.hold.takeAddedBytes()
+                  + holdBytes
                   + event.position().label().estimateBytes()
                   + DeferredEvent.measureContent(event.operation(), event.accesses());
-          builtEvents.add(new BuiltEvent(event, deferred.hold, sizeBytes));
+          builtEvents.add(new BuiltEvent(event, deferred.hold, sizeBytes, holdBytes));
           addedBytes += sizeBytes;
         }
       }
@@ -135,7 +137,8 @@ final class EventQueue {
       return Action.SEND;
     }
     return overdue
-        ? extensions.chooseAction(built.event, built.hold, built.sizeBytes, nowMicros)
+        ? extensions.chooseAction(
+            built.event, built.hold, built.sizeBytes - built.holdBytes, nowMicros)
         : Action.KEEP;
   }
 

@@ -323,24 +323,38 @@ class EmitterSessionTest {
 
   @Test
   void queuedEventIsChargedForTheMemoryOfItsHold() {
-    EventHold hold =
-        new EventHold() {
-          @Override
-          public boolean isReleased() {
-            return true;
-          }
-
-          @Override
-          public long takeAddedBytes() {
-            return 40_000;
-          }
-        };
-    emitCommand("INCR sent", hold);
+    emitCommand("INCR sent", createLargeHold(true));
     session.getBuffer().buildEvents();
     assertThat(session.getBuffer().getQueuedBytes()).isGreaterThan(40_000);
 
     advanceMillis(500);
     assertThat(session.getBuffer().getQueuedBytes()).isZero();
+  }
+
+  @Test
+  void memoryOfAHoldDoesNotShortenIt() {
+    session = createSession(32 << 20);
+    for (int index = 0; index < 40; index++) {
+      emitCommand("SET grant:7 k3Jq8ZpX0vLm4TnB", createLargeHold(false));
+    }
+    advanceMillis(12_000);
+
+    assertThat(listStoredRequests()).isEmpty();
+    assertThat(listGaps()).isEmpty();
+  }
+
+  private static EventHold createLargeHold(boolean released) {
+    return new EventHold() {
+      @Override
+      public boolean isReleased() {
+        return released;
+      }
+
+      @Override
+      public long takeAddedBytes() {
+        return 40_000;
+      }
+    };
   }
 
   private static EventHold createHoldWithArguments() {

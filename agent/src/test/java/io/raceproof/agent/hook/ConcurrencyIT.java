@@ -89,6 +89,7 @@ class ConcurrencyIT {
         "execute-after-signals",
         "delay-queue",
         "delayed-wrapped-pool",
+        "delayed-twice",
         "deque-ends",
         "transfer",
         "add-all",

@@ -139,7 +139,8 @@ final class CompletableFutureAdvice {
 
   /** A pool's queue and an application's executor must get the command itself. */
   @Before(type = FUTURE + "$DelayedExecutor", method = "execute", replaceArgument = 0)
-  static Object wrapDelayed(@Field("executor") Object executor, @Argument(0) Runnable command) {
+  static Object wrapDelayed(@Field("executor") Object target, @Argument(0) Runnable command) {
+    Object executor = Wrappers.unwrapExecutor(target);
     boolean hidesCommand =
         executor instanceof ForkJoinPool
             || executor instanceof ScheduledExecutorService

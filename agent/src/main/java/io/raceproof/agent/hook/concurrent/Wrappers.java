@@ -1,6 +1,7 @@
 package io.raceproof.agent.hook.concurrent;
 
 import io.raceproof.agent.site.CodeOwner;
+import io.raceproof.agent.util.JdkInternals;
 import java.lang.reflect.Field;
 import java.util.Objects;
 import java.util.Optional;
@@ -71,6 +72,23 @@ final class Wrappers {
   /** As {@link #unwrapJob}, but only for the task of a Guava service. */
   static Object unwrapGuavaService(Object task) {
     return task.getClass().getName().startsWith(GUAVA_SERVICE_PREFIX) ? unwrapJob(task) : task;
+  }
+
+  /** Returns the executor behind the JDK's delegating and delaying executors. */
+  static Object unwrapExecutor(Object executor) {
+    for (Class<?> type = executor.getClass(); type != null; type = type.getSuperclass()) {
+      String field =
+          switch (type.getName()) {
+            case "java.util.concurrent.Executors$DelegatedExecutorService" -> "e";
+            case "java.util.concurrent.CompletableFuture$DelayedExecutor" -> "executor";
+            default -> "";
+          };
+      if (!field.isEmpty()) {
+        return unwrapExecutor(
+            Objects.requireNonNull(JdkInternals.readObject(type, field, executor)));
+      }
+    }
+    return executor;
   }
 
   private static Object findGuavaService(Object task) {

@@ -13,6 +13,7 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,12 +30,19 @@ final class Messages {
 
   private Messages() {}
 
+  /** Also omits personal data. A token would not match the name in a sandbox, which has no key. */
   static String generalizeQueue(String queue) {
-    return queue.isEmpty() ? "amq.gen-{}" : GENERATED_NAME.matcher(queue).replaceAll("{}");
+    String name = queue.isEmpty() ? "amq.gen-{}" : GENERATED_NAME.matcher(queue).replaceAll("{}");
+    List<byte[]> sensitiveParts = new ArrayList<>();
+    redactName(name, Redactor.createObserved(List.of(), sensitiveParts::add));
+    for (byte[] part : sensitiveParts) {
+      name = name.replace(Bytes.wrap(part).toUtf8(), "{}");
+    }
+    return name;
   }
 
   /** The name of a queue or exchange is mostly a constant, so none of its words names a secret. */
-  static String redactName(String name, Redactor redactor) {
+  private static String redactName(String name, Redactor redactor) {
     return Bytes.wrap(redactor.redactScript(Bytes.ofUtf8(name).unwrap())).toUtf8();
   }
 

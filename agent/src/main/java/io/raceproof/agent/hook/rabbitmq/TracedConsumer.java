@@ -23,8 +23,7 @@ final class TracedConsumer implements Consumer {
 
   TracedConsumer(ChannelState channel, String queue, boolean autoAck, Consumer delegate) {
     this.channel = channel;
-    this.queue =
-        Messages.redactName(Messages.generalizeQueue(queue), AgentRuntime.getProcessRedactor());
+    this.queue = Messages.generalizeQueue(queue);
     this.autoAck = autoAck;
     this.delegate = delegate;
   }

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -23,6 +24,12 @@ class MessagesTest {
         Arguments.of("password", Map.of("value", SECRET)),
         Arguments.of("password", List.of(Map.of("new", SECRET))),
         Arguments.of("setting", Map.of("name", "password", "value", SECRET)));
+  }
+
+  @Test
+  void omitsAnAddressFromTheNameOfAQueue() {
+    assertThat(Messages.generalizeQueue("inbox:ann@example.com")).isEqualTo("inbox:{}");
+    assertThat(Messages.generalizeQueue("password:reset")).isEqualTo("password:reset");
   }
 
   @ParameterizedTest
