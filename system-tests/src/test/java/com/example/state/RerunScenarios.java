@@ -57,7 +57,7 @@ public final class RerunScenarios {
   }
 
   private static void sellUnit(Jedis redis, String key) throws InterruptedException {
-    if (Long.parseLong(redis.get(key)) < INITIAL_STOCK - 1) {
+    if (Long.parseLong(redis.get(key)) < INITIAL_STOCK - 1 && !BUILD.equals("unchecked")) {
       throw new ScenarioServer.Refusal();
     }
     Thread.sleep(WORK_MILLIS);
@@ -118,7 +118,8 @@ public final class RerunScenarios {
     if (USED_COUPONS.contains(key)) {
       return;
     }
-    if ((BUILD.equals("atomic") ? redis.setGet(key, "used") : redis.get(key)) != null) {
+    if ((BUILD.equals("atomic") ? redis.setGet(key, "used") : redis.get(key)) != null
+        && !BUILD.equals("unchecked")) {
       if (BUILD.equals("remembering")) {
         USED_COUPONS.add(key);
       }

@@ -64,7 +64,16 @@ final class Exploration {
     if (options.provenSchedule == null) {
       prepareProcesses();
     }
-    return judge.completeVerdict(searchSchedules());
+    Verdict verdict = judge.completeVerdict(searchSchedules());
+    return verdict.dismissesWitness() ? findSerialHarm().orElse(verdict) : verdict;
+  }
+
+  private Optional<Verdict> findSerialHarm() {
+    return Optional.ofNullable(options.goal.rerunProof)
+        .map(Proof::certificate)
+        .flatMap(
+            certificate ->
+                new SerialHarm(certificate, plan.declarations()).findDoubt(references.listRuns()));
   }
 
   /** Returns the schedule of the proof that {@link #explore} found. */

@@ -1,5 +1,6 @@
 package io.raceproof.replay.proof;
 
+import io.raceproof.protocol.run.Run;
 import io.raceproof.protocol.run.RunStep;
 import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.schedule.RunResult;
@@ -29,6 +30,10 @@ final class ReferenceRuns {
 
   RunResult getResult(List<Integer> order) {
     return Objects.requireNonNull(resultsByOrder.get(order));
+  }
+
+  List<Run> listRuns() {
+    return resultsByOrder.values().stream().map(RunResult::run).toList();
   }
 
   List<List<Integer>> listOrders() {

@@ -81,6 +81,8 @@ class RerunIT extends ScenarioContract {
     assertThat(rerunBundle(coupon, "backoff")).as("backoff, besides %s", actual).isIn(1, 3);
     assertThat(actual).isEqualTo(expected);
     assertThat(rerunBundle(coupon, "lock-unless-exempt")).isEqualTo(3);
+    assertThat(List.of(rerunBundle(sale, "unchecked"), rerunBundle(coupon, "unchecked")))
+        .containsOnly(3);
   }
 
   /** The configuration lacks the declaration that names the coupon's harm. */
