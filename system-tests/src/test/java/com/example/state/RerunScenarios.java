@@ -13,17 +13,21 @@ import redis.clients.jedis.Transaction;
 import redis.clients.jedis.params.SetParams;
 
 /**
- * Two races, of which the environment variable {@code BUILD} selects a variant. Arguments: the
+ * Three races, of which the environment variable {@code BUILD} selects a variant. Arguments: the
  * ports of Redis and of the service.
  */
 public final class RerunScenarios {
-  public static final List<String> BUGS = List.of("coupon", "sale");
+  public static final List<String> BUGS = List.of("coupon", "sale", "wallet");
+
+  /** Covers many debits, so no recorded pair is near the limit. */
+  public static final int INITIAL_BALANCE = 1000;
 
   /** Two sales from this stock are correct in any order, and two from one less are not. */
   public static final int INITIAL_STOCK = 5;
 
   private static final String BUILD = System.getenv().getOrDefault("BUILD", "");
   private static final long WORK_MILLIS = 120;
+  private static final long DEBIT_AMOUNT = 40;
   private static final Set<String> USED_COUPONS = ConcurrentHashMap.newKeySet();
 
   private static final AtomicInteger ACTIVE_REQUEST_COUNT = new AtomicInteger();
@@ -38,6 +42,8 @@ public final class RerunScenarios {
             redis.incr("requests");
             if (scenario.equals("sale")) {
               sellUnit(redis, key);
+            } else if (scenario.equals("wallet")) {
+              debitWallet(redis, key);
             } else if (BUILD.equals("synchronized")) {
               synchronized (RerunScenarios.class) {
                 redeemCoupon(redis, key);
@@ -62,6 +68,20 @@ public final class RerunScenarios {
     }
     Thread.sleep(WORK_MILLIS);
     redis.decr(key);
+  }
+
+  private static void debitWallet(Jedis redis, String key) throws InterruptedException {
+    long balance = Long.parseLong(redis.get(key));
+    if (balance < DEBIT_AMOUNT) {
+      throw new ScenarioServer.Refusal();
+    }
+    Thread.sleep(WORK_MILLIS);
+    if (!BUILD.startsWith("decrement")) {
+      redis.set(key, Long.toString(balance - DEBIT_AMOUNT));
+    } else if (redis.decrBy(key, DEBIT_AMOUNT) < 0 && BUILD.equals("decrement-checked")) {
+      redis.incrBy(key, DEBIT_AMOUNT);
+      throw new ScenarioServer.Refusal();
+    }
   }
 
   private static void redeemUnderLock(Jedis redis, String key) throws InterruptedException {

@@ -31,7 +31,8 @@ public record OutsideCall(
    * Lists the run's stubbed calls, except declared queries and undeclared calls with a safe method.
    * With {@code acceptsTimeouts}, a repeatable effect that timed out is presumed to be accepted.
    */
-  public static List<OutsideCall> listAll(Run run, Declarations declarations, boolean acceptsTimeouts) {
+  public static List<OutsideCall> listAll(
+      Run run, Declarations declarations, boolean acceptsTimeouts) {
     List<OutsideCall> calls = new ArrayList<>();
     for (int index = 0; index < run.steps().size(); index++) {
       RunStep step = run.steps().get(index);

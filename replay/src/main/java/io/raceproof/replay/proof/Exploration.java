@@ -6,6 +6,7 @@ import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.run.RunStep;
+import io.raceproof.protocol.run.StoreState;
 import io.raceproof.protocol.witness.ReaderSource;
 import io.raceproof.replay.plan.OutsideOrder;
 import io.raceproof.replay.plan.ReplayPlan;
@@ -79,6 +80,13 @@ final class Exploration {
   /** Returns the schedule of the proof that {@link #explore} found. */
   @Nullable Schedule getHarmfulSchedule() {
     return harmfulSchedule;
+  }
+
+  /** Lists the state that each actor left when {@link #explore} ran it alone. */
+  List<StoreState> listSoloStates() {
+    return plan.listActors().stream()
+        .map(actor -> references.getResult(List.of(actor)).run().finalState())
+        .toList();
   }
 
   /** Whether {@link #explore} found no harm and no doubt, but the actors omitted recorded work. */

@@ -4,6 +4,7 @@ import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.run.StoreState;
 import io.raceproof.replay.schedule.RunContext;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ final class SampledRerun {
   private final Exploration.Options options;
   private final AssumedAbsences absences;
   private final SampledSeed seed;
+  private boolean laterStatesCleared;
 
   SampledRerun(RunContext context, Exploration.Options options) {
     this.context = context;
@@ -39,7 +41,7 @@ final class SampledRerun {
   }
 
   Verdict explore() throws IOException {
-    Verdict verdict = createExploration().explore();
+    Verdict verdict = exploreWithLaterStates(createExploration());
     for (int round = 0;
         round < MAX_ROUND_COUNT
             && verdict instanceof Verdict.Inconclusive
@@ -54,12 +56,51 @@ final class SampledRerun {
     return verdict.dismissesWitness() ? findDoubtOnAbsentState().orElse(verdict) : verdict;
   }
 
+  /**
+   * Repeats the first {@code exploration} that clears the build, from states that further requests
+   * would leave.
+   */
+  private Verdict exploreWithLaterStates(Exploration exploration) throws IOException {
+    Verdict verdict = exploration.explore();
+    if (laterStatesCleared || !verdict.dismissesWitness()) {
+      return verdict;
+    }
+    List<StoreState> soloStates = exploration.listSoloStates();
+    seed.setReadsIgnored(true);
+    Optional<Verdict> doubt = findDoubtOnWrittenSamples(soloStates);
+    if (doubt.isEmpty()) {
+      doubt = new RerunLimits(context.withEditedSeed(seed), options).findDoubt(soloStates);
+    }
+    seed.setReadsIgnored(false);
+    laterStatesCleared = doubt.isEmpty();
+    return doubt.orElse(verdict);
+  }
+
+  /**
+   * A version that several requests set to one value, such as a time in seconds, may already have
+   * it. Such a value may rightly stop every request, so only a harm counts.
+   */
+  private Optional<Verdict> findDoubtOnWrittenSamples(List<StoreState> soloStates)
+      throws IOException {
+    try {
+      return seed.adoptWrittenValues(soloStates) && canLoadSeed()
+          ? findSampledHarm()
+          : Optional.empty();
+    } finally {
+      seed.clearWrittenValues();
+    }
+  }
+
   /** A row that exists may rightly stop every request, as a claim does, so only a harm counts. */
   private Optional<Verdict> findDoubtOnAbsentState() throws IOException {
     Optional<Verdict> doubt = findDoubtOnSampledResults();
     if (doubt.isPresent() || !seed.adoptAbsentState() || !canLoadSeed()) {
       return doubt;
     }
+    return findSampledHarm();
+  }
+
+  private Optional<Verdict> findSampledHarm() throws IOException {
     return Optional.of(createExploration().explore())
         .filter(Verdict.Confirmed.class::isInstance)
         .map(this::describeSampledHarm);
@@ -109,7 +150,7 @@ final class SampledRerun {
         continue;
       }
       Exploration exploration = createExploration();
-      Verdict verdict = exploration.explore();
+      Verdict verdict = exploreWithLaterStates(exploration);
       if (verdict instanceof Verdict.Confirmed) {
         return describeSampledHarm(verdict);
       }

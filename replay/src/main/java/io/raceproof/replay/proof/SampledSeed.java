@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -35,7 +36,9 @@ final class SampledSeed implements Seed {
   private final AssumedAbsences absences;
   private final List<Event> observations = new ArrayList<>();
   private final UnboundedReads unboundedReads = new UnboundedReads();
+  private final List<Placeholder> writtenValues = new ArrayList<>();
   private int variantIndex;
+  private boolean readsIgnored;
   private boolean copiesRequired;
 
   SampledSeed(Seed original, StoreSet stores, AssumedAbsences absences) {
@@ -107,6 +110,36 @@ final class SampledSeed implements Seed {
     return !absentRows.isEmpty();
   }
 
+  /**
+   * Starts each sampled cell from the new value that it has in all {@code soloStates}, and returns
+   * whether there is such a cell.
+   */
+  boolean adoptWrittenValues(List<StoreState> soloStates) throws IOException {
+    resetStores();
+    StoreState start = stores.snapshotState();
+    for (Placeholder cell : cells.values()) {
+      List<Optional<String>> values = soloStates.stream().map(cell::findValue).distinct().toList();
+      if (values.size() == 1 && !values.contains(cell.findValue(start))) {
+        values
+            .get(0)
+            .ifPresent(value -> writtenValues.add(new Placeholder(cell.cell(), List.of(value))));
+      }
+    }
+    return !writtenValues.isEmpty();
+  }
+
+  /**
+   * From other start values, recorded queries lose their recorded results, which would count as
+   * unknown reads. While {@code ignored}, runs have none.
+   */
+  void setReadsIgnored(boolean ignored) {
+    readsIgnored = ignored;
+  }
+
+  void clearWrittenValues() {
+    writtenValues.clear();
+  }
+
   /** Replaces the reads whose results each reset restores. The last read of a key prevails. */
   void setObservations(List<Event> reads) {
     observations.clear();
@@ -131,10 +164,19 @@ final class SampledSeed implements Seed {
         stores.replaceEntry(entry);
       }
     }
+    if (!writtenValues.isEmpty()) {
+      for (StoreState.Entry entry :
+          Placeholder.listReplacements(writtenValues, stores.snapshotState(), 0)) {
+        stores.replaceEntry(entry);
+      }
+    }
   }
 
   @Override
   public List<UnknownRead> findUnknownReads(List<Event> runEvents) {
+    if (readsIgnored) {
+      return List.of();
+    }
     List<UnknownRead> reads = original.findUnknownReads(runEvents);
     List<UnknownRead> open =
         reads.stream()

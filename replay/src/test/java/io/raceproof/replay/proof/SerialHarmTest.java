@@ -88,9 +88,7 @@ class SerialHarmTest {
 
   private static List<Run> parseReferences(String serial) {
     return List.of(
-        parseRun(List.of(0), serial),
-        parseRun(List.of(1), "ok"),
-        parseRun(List.of(0, 1), serial));
+        parseRun(List.of(0), serial), parseRun(List.of(1), "ok"), parseRun(List.of(0, 1), serial));
   }
 
   private static Run parseRun(List<Integer> order, String text) {

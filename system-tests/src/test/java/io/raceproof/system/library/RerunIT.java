@@ -36,20 +36,24 @@ class RerunIT extends ScenarioContract {
       // The contract uses one id a second.
       for (long id = FIRST_ID; id <= FIRST_ID + TIMEOUT.toSeconds(); id++) {
         redis.set("sale:" + id, Integer.toString(RerunScenarios.INITIAL_STOCK));
+        redis.set("wallet:" + id, Integer.toString(RerunScenarios.INITIAL_BALANCE));
       }
     }
-    startService(writeConfiguration("cluster", Map.of(), List.of("coupon:*:credit")));
+    startService(writeConfiguration("cluster", Map.of(), List.of("coupon:*:credit", "wallet:*")));
   }
 
   @Override
   void checkReports() throws IOException {
     Path coupon = exportBundle("coupon");
     Path sale = exportBundle("sale");
+    Path wallet = exportBundle("wallet");
     stopCluster();
     // Gives every rerun another build digest than the recorded one.
     Files.writeString(
         Files.createDirectory(directory.resolve("classes")).resolve("Unused.class"), "unused");
 
+    assertThat(rerunBundle(wallet, "decrement")).isEqualTo(3);
+    assertThat(rerunBundle(wallet, "decrement-checked")).isZero();
     assertThat(rerunBundle(sale, "unchanged")).isEqualTo(1);
     Map<String, Integer> expected =
         Map.of(
