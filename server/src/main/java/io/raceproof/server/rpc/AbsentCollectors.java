@@ -3,8 +3,10 @@ package io.raceproof.server.rpc;
 import io.raceproof.protocol.cluster.Role;
 import io.raceproof.protocol.status.NodeStatus;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -13,12 +15,22 @@ import java.util.stream.Collectors;
  * them may hold both copies of an example. Not thread-safe.
  */
 final class AbsentCollectors {
-  /** Restarts whenever a collector leaves or returns, so that it spans a staggered start. */
+  /** Restarts when a collector of the same outage returns, so that it spans a staggered start. */
   static final Duration TIMEOUT = Duration.ofSeconds(90);
 
-  private final Set<String> expiredIds = new HashSet<>();
-  private Set<String> absentIds = Set.of();
-  private long changedNanos;
+  private final Map<String, Absence> absencesById = new HashMap<>();
+
+  private record Absence(long startNanos, long renewedNanos) {
+    boolean isExpired(long nowNanos) {
+      return nowNanos - renewedNanos >= TIMEOUT.toNanos();
+    }
+
+    Absence renewAfter(Absence ended, long nowNanos) {
+      return isExpired(nowNanos) || ended.startNanos - startNanos > 0
+          ? this
+          : new Absence(startNanos, nowNanos);
+    }
+  }
 
   /** Returns the collectors among {@code nodes}, without those that were absent for the timeout. */
   List<NodeStatus> selectCollectors(List<NodeStatus> nodes, long nowNanos) {
@@ -29,14 +41,23 @@ final class AbsentCollectors {
             .filter(node -> node.ingestion() == null)
             .map(NodeStatus::id)
             .collect(Collectors.toSet());
-    if (!currentIds.equals(absentIds)) {
-      absentIds = currentIds;
-      changedNanos = nowNanos;
-      expiredIds.retainAll(currentIds);
-    } else if (nowNanos - changedNanos >= TIMEOUT.toNanos()
-        && currentIds.size() < collectors.size()) {
-      expiredIds.addAll(currentIds);
+    if (absencesById.size() == collectors.size()) {
+      // No timeout runs while all collectors are down.
+      absencesById.clear();
     }
-    return collectors.stream().filter(node -> !expiredIds.contains(node.id())).toList();
+    for (String id : List.copyOf(absencesById.keySet())) {
+      if (!currentIds.contains(id)) {
+        Absence ended = Objects.requireNonNull(absencesById.remove(id));
+        absencesById.replaceAll((unused, absence) -> absence.renewAfter(ended, nowNanos));
+      }
+    }
+    currentIds.forEach(id -> absencesById.putIfAbsent(id, new Absence(nowNanos, nowNanos)));
+    return collectors.stream()
+        .filter(
+            node -> {
+              Absence absence = absencesById.get(node.id());
+              return absence == null || !absence.isExpired(nowNanos);
+            })
+        .toList();
   }
 }

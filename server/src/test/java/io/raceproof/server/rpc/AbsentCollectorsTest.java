@@ -33,6 +33,15 @@ class AbsentCollectorsTest {
     assertThat(selectIds(110, "abc")).containsExactly("a", "b", "c");
   }
 
+  @Test
+  void restartsOfAnotherCollectorDoNotExtendTheTimeout() {
+    selectIds(0, "ab");
+    selectIds(30, "a");
+    selectIds(60, "ab");
+
+    assertThat(selectIds(95, "a")).containsExactly("a", "b");
+  }
+
   private List<String> selectIds(long seconds, String runningIds) {
     var ingestion = new CollectorStatus.Ingestion(1, 0, 0, 0, 0, 0, false, "");
     List<NodeStatus> nodes =
