@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_16BE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.raceproof.testsupport.KnownBug;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -49,6 +50,13 @@ class FailClosedTest {
     assertThat(redactor.redactText(header + document))
         .doesNotContain(PASSWORD)
         .isEqualTo(header + redactor.redactText(document));
+  }
+
+  @Test
+  @KnownBug("named-document")
+  void redactsADocumentThatItsBinaryHeaderNames() {
+    assertThat(redactor.redactText("\0\0\0\0\7 secret={\"v\":\"" + PASSWORD + "\"}"))
+        .doesNotContain(PASSWORD);
   }
 
   @Test
