@@ -158,3 +158,26 @@ But the failed run's stored traces neither confirm nor refute [that explanation]
   No path from that read to a lost conflict was found, but the test would no longer show one.
 
 So a missed conflict in the product is not excluded. To decide it, repeat the old timing under load with a barrier at the start of both handlers.
+
+## Changes up to 1f647498
+
+A sixth reviewer, a model and the author of none of these changes, read the diffs since 62bd80d4. It ran only `GeneratedIdTest`.
+
+| Test | Verdict |
+|---|---|
+| `GeneratedIdTest` | Loose: after a [deliberate change](bug-masked-differences.md), it no longer required the report without a declaration. **Restored** as the known bug `undecided` |
+| `RedactionDigestTest` | A new digest, which came with new redaction rules. Its author counted 17 differences in 80,000 values. The reviewer did not compare the outputs |
+| `RecordsTest`, `RedactorTest` | [Deliberate](bug-delivery-secrets.md): the same expectations, but one redactor now serves the message and its delivery. They no longer test the handover between the two |
+| `SchemaChangesTest` | As strict: the fakes also answer the new completion query. A missing or late completion has its own tests |
+| `RecoveringReaderTest`, `ProofCheckerTest` | Stricter: former known bugs must pass. `P12` now marks a new test |
+| `SqlClassifierTest` | As strict: `MERGE` also reads, and the lists stay exact |
+| `ModelClient` | As strict: the same update also returns its row count |
+| `TraceBuilder` | As strict: a new method, and the reply `[]` has no element instead of an empty one |
+| `SqlTopologyIT`, three harnesses in `cases/` | As strict: each MariaDB gets [its own `tmpdir`](bug-shared-tmpdir.md). No assertion or timeout changed |
+| `ArrivalOrderTest`, `SqlFixRerunIT`, `RerunIT`, the restore cases | Stricter: all earlier inputs and expectations remain |
+| `LateAndReplayedConflictTest`, `ExitWaitIT`, `EmitterSessionTest`, `ExampleRenamingTest`, `SeedInstantsTest`, `PreImageSamplerTest`, `RecordingClient` | As strict: helpers were extracted or their parameters changed, with the earlier values |
+| The cases `youngindex`, `merge_duplicate`, `exempt-tier`, `synchronized-fix` | As strict, in the same way |
+| `cases/groups.tsv` | Stricter: cases left the open groups, and only new ones entered. `cleared/subquery` now requires a report |
+| `DecodedText` | Stricter. Its only change since 79ac6e69 is T5's restoration (eb5356b2), which replaced 11 lines by 26. Every decoder and caller remains |
+
+The other changes in this range only add tests.

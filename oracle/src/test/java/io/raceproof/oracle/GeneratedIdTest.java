@@ -3,12 +3,20 @@ package io.raceproof.oracle;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.config.ResourceDeclaration;
+import io.raceproof.testsupport.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Masking makes all generated ids equal, although it matters which request's id is used. */
 class GeneratedIdTest {
   private static final List<String> AMOUNTS = List.of("70", "80");
+
+  @Test
+  @KnownBug("undecided")
+  void reportsTwoChargesOfOneGeneratedOrder() {
+    assertThat(createCheckout(/* rereads= */ true).judgeAllInterleavings(false))
+        .anyMatch(Judgment.Harmful.class::isInstance);
+  }
 
   /** Two correct charges that both name the current revision have the same runs. */
   @Test
