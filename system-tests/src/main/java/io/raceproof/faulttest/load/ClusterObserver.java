@@ -33,6 +33,7 @@ public final class ClusterObserver implements AutoCloseable {
   private final Endpoints endpoints;
   private final Recorder recorder;
   private final NodeClient client;
+  private final FindingSampler sampler = new FindingSampler();
   private final AtomicInteger requestCount = new AtomicInteger();
   private final Thread thread = new Thread(this::pollCluster, "cluster-observer");
   private volatile String leaderId = "";
@@ -100,20 +101,12 @@ public final class ClusterObserver implements AutoCloseable {
     }
   }
 
-  /** Lists each signature of an inconclusive finding, which the API's list groups by question. */
   private List<Finding> listFindings(String url) throws IOException {
-    List<Finding> findings = new ArrayList<>();
-    for (Finding finding :
-        Json.decodeValue(sendRequest(url, "/api/v1/findings?state=all"), Finding[].class)) {
-      List<Finding> variants =
-          finding.state() == FindingState.INCONCLUSIVE
-              ? Json.decodeValue(
-                      sendRequest(url, "/api/v1/findings/" + finding.id()), FindingDetail.class)
-                  .variants()
-              : List.of();
-      findings.addAll(variants.isEmpty() ? List.of(finding) : variants);
-    }
-    return findings;
+    return sampler.expandGroups(
+        List.of(Json.decodeValue(sendRequest(url, "/api/v1/findings?state=all"), Finding[].class)),
+        id ->
+            Json.decodeValue(sendRequest(url, "/api/v1/findings/" + id), FindingDetail.class)
+                .variants());
   }
 
   private String selectUrl() {
