@@ -28,15 +28,23 @@ Late reports on such a machine remain: its one sandbox worker decided fewer conf
 
 ## Causes of the remaining violations
 
-All three are inferred from the saved histories and the code, and none is fixed.
+Both are inferred from the saved histories and the code.
 
 | Violation | Probable cause | Evidence |
 |---|---|---|
 | 201 conflicts without a finding | A backlog. Each collector submits one candidate at a time, and each takes a Raft commit | The last list gave 785 conflicts their first finding, some over 11 minutes old. No collector logged a refused candidate. Reading that path found [one real way to lose a witness](bug-reserved-witness.md) |
 | Restored nodes not ready | They copy their whole logs again, at a quota per tick, and ticks stretch on a starved thread | They listened after about 30 s, and two rebuilds followed. A quota by elapsed time was not tried, because it adds load to a saturated cluster |
-| 4 findings absent from the last sample | The test reads the list, and then the members of each `inconclusive` group. A signature that becomes `pending` between the two requests is in neither | They were consecutive probes, `inconclusive` for 15 minutes. Other probes returned to `pending` in such bursts, one of them in that sample |
 
 The group `open/saturated-cpus` confines the fault test to two CPUs. Its only run took 13 minutes on a shared machine, and the nodes did not become ready in time
 after a rolling restart that overlapped a kill and a pause. It showed no late or lost report.
+
+## The four absent findings were the test's error
+
+- **Cause:** The observer reads the list, and then the members of each `inconclusive` group. A signature that becomes `pending` between the two requests is an element of neither response.
+- **Evidence:** In the same history, a signature was absent from a sample and then returned three times, and another changed in the opposite direction within one sample.
+  The four were neighbors of a probe that became `pending` in the last sample. The run's 13,263 findings were far from the eviction limit of 50,000, and older ones remained.
+  The raw responses were not saved, so this is inferred for those four.
+- **Fix:** `FindingSampler` keeps such a signature for one sample, only if the list's group still names its resources, and never a report. No limit changed.
+- **Test:** `FindingSamplerTest`.
 
 See also [the ten-million-event step](bug-C3.md) and [the status timeouts](bug-C9.md).

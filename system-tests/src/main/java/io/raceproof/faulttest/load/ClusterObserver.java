@@ -6,7 +6,6 @@ import io.raceproof.faulttest.history.Micros;
 import io.raceproof.faulttest.history.Recorder;
 import io.raceproof.protocol.finding.Finding;
 import io.raceproof.protocol.finding.FindingDetail;
-import io.raceproof.protocol.finding.FindingState;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.protocol.status.ClusterStatus;
 import io.raceproof.protocol.status.NodeStatus;
