@@ -33,7 +33,7 @@ Both are inferred from the saved histories and the code.
 | Violation | Probable cause | Evidence |
 |---|---|---|
 | 201 conflicts without a finding | A backlog. Each collector submits one candidate at a time, and each takes a Raft commit | The last list gave 785 conflicts their first finding, some over 11 minutes old. No collector logged a refused candidate. Reading that path found [one real way to lose a witness](bug-reserved-witness.md) |
-| Restored nodes not ready | They copy their whole logs again, at a quota per tick, and ticks stretch on a starved thread | They listened after about 30 s, and two rebuilds followed. A quota by elapsed time was not tried, because it adds load to a saturated cluster |
+| Restored nodes not ready | They copy their whole logs again, at a quota per tick, and ticks stretch on a starved thread | They listened after about 30 s, and two rebuilds followed. In a simulation, threads that stalled for 400 ms at a time raised the time to readiness from 8 s to 27 s. It stayed at 27 s with a quota scaled by elapsed time, up to fourfold, so that change was dropped and this cause is unconfirmed |
 
 The group `open/saturated-cpus` confines the fault test to two CPUs. Its only run took 13 minutes on a shared machine, and the nodes did not become ready in time
 after a rolling restart that overlapped a kill and a pause. It showed no late or lost report.
