@@ -25,6 +25,7 @@ Late reports on such a machine remain: its one sandbox worker decided fewer conf
 | The same, with later fixes elsewhere | 60 to 160 | All four procedures succeeded. Of 6,797 conflicts, 4 were still `pending`, which are the only violations. The worker had not drained its queue: 5,595 of 12,747 findings were `pending`. For over four minutes near the end, the test saw no change in the list of findings, probably because it took over 3 s |
 | b592f628 | 10 to 80 | No violation: 5,968 conflicts, and the slowest of 139 reports took 60 s |
 | 9f4f45bf, before its last rebase | 50 to 115 | The restored nodes were not ready within 120 s. Of 7,364 conflicts, none stayed undecided and no report was late, but 4 findings were absent from the last sample |
+| 6db353bf with `FindingSampler` | 25 to 170, but about 55 near the restore | No violation: 6,158 conflicts, and the slowest of 154 reports took 76 s |
 
 ## Causes of the remaining violations
 
