@@ -6,5 +6,5 @@
 - **Failed attempt.** Any change of the absent set restarted that time. The tester of this fix, a model, blocked all reports with two stopped collectors and a third that kept restarting.
 - **Rejected, by argument.** Waiting without a limit: two lost collectors would block all reports until an operator removes them.
 - **Cost.** After the loss of two collectors, reports and exports of start-up calls wait for 90 s from a node's first lookup, and for the job's backoff.
-- **Limit.** If both holders stay away for longer, the reader is missing until it runs again. A `low` report is then withdrawn.
+- **Limit.** If both holders stay away for longer, [the reader is missing](bug-late-readers-after-timeout.md) until it runs again. A `low` report is then withdrawn.
 - **Test.** `CollectorReadersTest.lookupFailsWithoutTwoCollectorsThatMayHoldBothCopies`, `AbsentCollectorsTest`, and the group `storage/staggered-start`.

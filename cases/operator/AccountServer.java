@@ -8,6 +8,9 @@ import redis.clients.jedis.Jedis;
 
 /** POST /sql/ID and POST /redis/ID each have a lost update. The body is the amount. */
 public final class AccountServer {
+  /** A SQL deposit of this amount reads its row after a concurrent deposit has written it. */
+  private static final long DELAYED_AMOUNT = 31;
+
   public static void main(String[] arguments) throws Exception {
     HttpServer server =
         HttpServer.create(
@@ -49,6 +52,9 @@ public final class AccountServer {
   }
 
   private static long depositInSql(long id, long amount) throws Exception {
+    if (amount == DELAYED_AMOUNT) {
+      Thread.sleep(1500);
+    }
     try (Connection connection =
             DriverManager.getConnection(System.getenv("JDBC_URL"), "shop", "");
         PreparedStatement query =

@@ -82,10 +82,21 @@ def run_readers_after_restart(cluster, control):
 
     The four collectors start 20 s apart.
     """
+    restart_during_replays(cluster, control, controller_count=3, start_delays_seconds=dict(k1=20, k2=20, k3=20, k4=20))
+
+
+@register_case
+def run_readers_after_timeout(cluster, control):
+    """As readers-after-restart, but three collectors start 130 s after the first. Control: the worker starts last."""
+    restart_during_replays(cluster, control, controller_count=1, start_delays_seconds=dict(k1=130))
+
+
+def restart_during_replays(cluster, control, controller_count, start_delays_seconds):
+    """`start_delays_seconds` maps a node's name to the delay between its start and that of the next node."""
     install_follow_service(cluster)
     cluster.polling = False
     start_instance, cluster.start_instance = cluster.start_instance, lambda *arguments: None
-    cluster.start_separate(3, 4)
+    cluster.start_separate(controller_count, 4)
     for word in FOLLOW_WORDS:
         for command in (f"SADD shops{word} 1001", f"SADD members{word}:1001 owner", f"SET count{word}:1001 1"):
             cluster.call_redis(command)
@@ -129,7 +140,7 @@ def run_readers_after_restart(cluster, control):
     for name in sorted(names, key=lambda name: name.startswith("k")):
         if not (control and name == "s1"):
             cluster.start_node(name)
-            time.sleep(20 * name.startswith("k"))
+            time.sleep(start_delays_seconds.get(name, 0))
     cluster.await_ready(*cluster.list_running())
     if control:
         time.sleep(2)
@@ -142,3 +153,45 @@ def run_readers_after_restart(cluster, control):
     require(not stale_keys, f"production did not repair {stale_keys}")
     if reports := {finding_id: history for finding_id, history in histories.items() if "confirmed" in history}:
         cluster.add_violation(f"{len(reports)} of 80 self-healing flows were reported: {reports}")
+
+
+@register_case
+def run_absent_collectors(cluster, control):
+    """Drains and stops two of five collectors, then restarts a third every minute. Control: no restarts."""
+    cluster.start_separate(1, 5)
+    require(cluster.await_reports(cluster.plant_races(1)), "the first race was not reported")
+    for name in ("k4", "k5"):
+        require(cluster.run_command("nodes", "drain", name).returncode == 0, f"{name} was not drained")
+        cluster.stop_node(name)
+
+    def restart_collector():
+        while cluster.running:
+            cluster.stop_node("k3")
+            time.sleep(30)
+            if cluster.running:
+                cluster.start_node("k3")
+            time.sleep(30)
+    time.sleep(10)
+    if not control:
+        start_thread(restart_collector)
+    time.sleep(15)
+    deadline = time.time() + 300
+    patterns = cluster.plant_races(3)
+    while time.time() < deadline and not cluster.await_reports(patterns, 15):
+        cluster.plant_races(1)
+    if not cluster.await_reports(patterns, 1):
+        cluster.add_violation(f"the races on {patterns} have no report after 300 s")
+
+
+@register_case
+def run_drained_collectors(cluster, control):
+    """Drains and stops two of four collectors, and plants a race 100 s later. Control: also removes them."""
+    cluster.start_separate(1, 4)
+    for name in ("k3", "k4"):
+        require(cluster.run_command("nodes", "drain", name).returncode == 0, f"{name} was not drained")
+        cluster.stop_node(name)
+        if control:
+            require(wait_until(lambda: cluster.run_command("nodes", "remove", name).returncode == 0, 40, 2), f"{name} was not removed")
+    time.sleep(100)
+    if not cluster.await_reports(cluster.plant_races(1), 90):
+        cluster.add_violation("the race has no report after 90 s, although the absent collectors hold no examples")

@@ -1,19 +1,11 @@
 """Cases with the agents or reports of 79ac6e69 in a cluster of this build."""
-import json
 import os
-import pathlib
-import subprocess
 import time
 
+from account_service import start_mariadb, use_account_server
 from common import register_case
-from harness import LOOPBACK, require, start_thread, wait_until
+from harness import require, start_thread, wait_until
 from upgrade_cases import restart_node, send_race
-
-
-def use_account_server(cluster):
-    libraries = ":".join([cluster.class_path, *(str(jar) for name in ("mysql-connector*", "mariadb-java*") for jar in (cluster.product / "fleet/target/lib").glob(name))])
-    subprocess.run(["javac", "-g", "-cp", libraries, "-d", cluster.directory / "classes", pathlib.Path(__file__).with_name("AccountServer.java")], check=True)
-    cluster.service_command[-2:] = [f"{cluster.directory / 'classes'}:{libraries}", "shop.account.AccountServer"]
 
 
 @register_case
@@ -30,21 +22,7 @@ def run_mixed_mariadb_finding(cluster, control):
 
 def race_mariadb_agents(cluster, control, accepts_alert):
     use_account_server(cluster)
-    options = ["--no-defaults", f"--datadir={cluster.directory}/mariadb", f"--tmpdir={cluster.directory}", "--user=root"]
-    subprocess.run(["mariadb-install-db", *options], check=True, capture_output=True)
-    port = cluster.base_port + 42
-    cluster.launch_process("mariadb", ["/usr/sbin/mariadbd", *options, f"--port={port}", f"--bind-address={LOOPBACK}", f"--socket={cluster.directory}/socket", "--skip-name-resolve"])
-
-    def run_sql(text):
-        return subprocess.run(["mariadb", "--no-defaults", "-N", f"--socket={cluster.directory}/socket", "-e", text], capture_output=True, text=True).stdout.strip()
-    require(wait_until(lambda: run_sql("SELECT 1"), 60), "MariaDB did not start")
-    schema = "CREATE TABLE account (id BIGINT PRIMARY KEY, balance BIGINT NOT NULL);"
-    run_sql(f"CREATE DATABASE shop; CREATE USER shop; GRANT ALL ON shop.* TO shop; USE shop; {schema} INSERT INTO account SELECT seq, 100 FROM seq_1_to_20")
-    (cluster.directory / "schema.sql").write_text(schema)
-    cluster.write_configuration(JDBC_URL=f"jdbc:{os.environ.get('DRIVER', 'mysql')}://{LOOPBACK}:{port}/shop" + "?sslMode=disable" * (os.environ.get("DRIVER") == "mariadb"))
-    configuration = json.loads(cluster.configuration.read_text())
-    configuration["services"]["wallet"]["databases"] = dict(shop="schema.sql")
-    cluster.configuration.write_text(json.dumps(configuration))
+    run_sql = start_mariadb(cluster, os.environ.get("DRIVER", "mysql"), row_count=20)
     cluster.start_separate(1, 2)
     cluster.start_instance("w1", None if control else cluster.old_product)
     for row_id, (instance_port, _) in zip((19, 20), cluster.instances.values()):

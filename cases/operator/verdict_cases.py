@@ -1,6 +1,7 @@
-"""Reports that must not be closed by a declaration on another key, or during a deploy."""
+"""Verdicts that a declaration on another key, or a deploy, must not change."""
 import time
 
+from account_service import start_mariadb, use_account_server
 from common import register_case
 from harness import require, start_thread, wait_until
 from upgrade_cases import send_race
@@ -110,3 +111,30 @@ def run_local_lock_during_deploy(cluster, control):
     balance = send_deposits(("w0", "w1"))
     if state == "fixed":
         cluster.add_violation(f"the report is fixed, but the new build's balance is {balance} instead of 137")
+
+
+@register_case
+def run_replaced_writer(cluster, control):
+    """Redeploys a busy SQL writer 3 s after a predicted race. Control: no redeployment."""
+    row_count = 2000
+    use_account_server(cluster)
+    start_mariadb(cluster, "mariadb", row_count)
+    cluster.start_separate(1, 2)
+
+    def send_writes():
+        for row_id in range(10, row_count):
+            cluster.send_request(cluster.service_port, "POST", f"/sql/{row_id}", "1")
+            time.sleep(0.2)
+    start_thread(send_writes)
+    time.sleep(20)
+    # 31 is AccountServer.DELAYED_AMOUNT, so the requests overlap and their accesses do not interleave.
+    for thread in [start_thread(cluster.send_request, cluster.service_port, "POST", "/sql/1", amount) for amount in ("7", "31")]:
+        thread.join()
+    time.sleep(3)
+    if not control:
+        cluster.instances["w0"][1].terminate()
+        cluster.instances["w0"][1].wait()
+        cluster.start_instance("w0")
+    finding = require(wait_until(lambda: next((item for item in cluster.list_findings() or [] if item["state"] != "pending"), None), 160, 1), "the race has no verdict")
+    if finding["state"] != "confirmed":
+        cluster.add_violation(f"the race is {finding['state']}: {finding['reason']}")
