@@ -6,7 +6,8 @@ class LargeTableCase(Case):
     """Adds 600,000 unrelated rows, so that the statement's subquery takes long enough for two requests to overlap."""
 
     def send_traffic(self, client, first_index=0):
-        client.query_sql("insert into @rows (id, group_id, owner, amount) select 'old' || n, 'g' || n, 'nobody', 1 from generate_series(1, 600000) n")
+        if first_index == 0:
+            client.query_sql("insert into @rows (id, group_id, owner, amount) select 'old' || n, 'g' || n, 'nobody', 1 from generate_series(1, 600000) n")
         return super().send_traffic(client, first_index)
 
 

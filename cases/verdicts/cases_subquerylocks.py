@@ -1,14 +1,5 @@
 """Inserts behind a FOR UPDATE subquery, which locks no absent row. Run with --uncleared --rerun: no race may be `refuted` or `fixed`."""
-from model import Case
-
-
-class LargeTableCase(Case):
-    """Fills the table first, so that the subquery's scan is long enough for two statements to overlap."""
-
-    def send_traffic(self, client, first_index=0):
-        if first_index == 0:
-            client.query_sql("insert into @rows (id, group_id, owner, amount) select 'old' || n, 'g' || n, 'nobody', 1 from generate_series(1, 400000) n")
-        return super().send_traffic(client, first_index)
+from cases_statements import LargeTableCase
 
 
 def add_case(name, insert):
