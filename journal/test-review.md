@@ -159,7 +159,7 @@ But the failed run's stored traces neither confirm nor refute [that explanation]
 
 So a missed conflict in the product is not excluded. To decide it, repeat the old timing under load with a barrier at the start of both handlers.
 
-## Changes up to 1f647498
+## Changes up to c8b52708
 
 A sixth reviewer, a model and the author of none of these changes, read the diffs since 62bd80d4. It ran only `GeneratedIdTest`.
 
