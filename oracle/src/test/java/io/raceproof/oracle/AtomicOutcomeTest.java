@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class AtomicOutcomeTest {
   @ParameterizedTest
   @CsvSource({
-    "balanceNotice, false",
+    "balanceNotice, false", "storedAmount, true", "apology, false",
     "sequenceNumber, true",
     "firstOrderDiscount, true",
     "lockedReload, false",
@@ -27,6 +27,7 @@ class AtomicOutcomeTest {
     BiFunction<ModelClient, Long, String> handler =
         switch (flow) {
           case "balanceNotice", "sequenceNumber" -> shop::sendCounter;
+          case "storedAmount" -> shop::chargeStoredAmount;
           case "firstOrderDiscount" -> shop::discountFirstOrder;
           case "lockedReload", "unlockedReload" -> shop::reloadCard;
           default -> shop::redeemCoupon;
@@ -52,6 +53,12 @@ class AtomicOutcomeTest {
           "{\"account\":\"c7\",\"amount\":%d,\"note\":%d}"
               .formatted(amount, client.getNumber("balance:c7")),
           "");
+      return "ok";
+    }
+
+    String chargeStoredAmount(ModelClient client, long amount) {
+      client.updateValue("balance:c7", unused -> Long.toString(amount), false);
+      chargeAmount(client, client.getNumber("balance:c7"));
       return "ok";
     }
 
@@ -81,6 +88,10 @@ class AtomicOutcomeTest {
         client.increment("points:c7#" + amount, -40);
       }
       boolean won = client.compareAndSet("stock:c7", 1, 0);
+      if (!won && flow.equals("apology")) {
+        client.post("/transfers", "{\"account\":\"c7\",\"note\":\"sorry\"}", "");
+        return "sold out";
+      }
       chargeAmount(client, won || flow.equals("ignoredClaim") ? amount - 20 : amount);
       return won || flow.equals("silentFallback") ? "discounted" : "regular";
     }

@@ -4,6 +4,7 @@ import static io.raceproof.oracle.CleanupScenarios.addSettlement;
 import static io.raceproof.oracle.CleanupScenarios.createCancellations;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.raceproof.protocol.config.ResourceDeclaration.Kind;
 import org.junit.jupiter.api.Test;
 
 /** A refused request leaves a record that equals the accepted request's. */
@@ -15,9 +16,17 @@ class DuplicateLeftoverTest {
         .noneMatch(Judgment.Harmful.class::isInstance);
   }
 
+  /** A list of payouts behaves exactly as a log of attempts that a mail quotes. */
   @Test
-  void reportsADuplicateThatChangesAnEffect() {
+  void letsADeclarationDecideADuplicateThatChangesAnEffect() {
     assertThat(addSettlement(createCancellations(false)).judgeAllInterleavings(true))
+        .anyMatch(Judgment.Undecided.class::isInstance)
+        .noneMatch(Judgment.Harmful.class::isInstance);
+  }
+
+  @Test
+  void reportsADeclaredDuplicate() {
+    assertThat(addSettlement(createCancellations(false)).withResource("payouts:*", Kind.BUSINESS).judgeAllInterleavings(true))
         .anyMatch(Judgment.Harmful.class::isInstance);
   }
 

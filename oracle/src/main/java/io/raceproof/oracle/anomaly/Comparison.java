@@ -157,7 +157,7 @@ public final class Comparison {
   }
 
   /** Whether {@code actor} adds the element alone, and no serial order has as many copies of it. */
-  public boolean isSurplusElement(Cell cell, int actor) {
+  private boolean isSurplusElement(Cell cell, int actor) {
     return cell.element() != null
         && !getSoloRun(actor).agreesOn(cell, seed)
         && streamSerialRuns()

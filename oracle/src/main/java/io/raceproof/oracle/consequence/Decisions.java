@@ -34,29 +34,6 @@ public record Decisions(Comparison comparison) {
                 .allMatch(reference -> decidesOtherwise(probe, reference)));
   }
 
-  /**
-   * Describes a probe that causes an effect after every reference, and another after the suspect
-   * run.
-   */
-  public Optional<String> findChangedEffect(Cell cell) {
-    return findProbe(
-        List.of(cell),
-        probe ->
-            comparison.listReferences().stream()
-                .allMatch(reference -> changesEffect(probe, reference)));
-  }
-
-  private boolean changesEffect(Probes.BoundProbe probe, Observation reference) {
-    return new Probes(comparison)
-        .haveOtherResults(
-            probe,
-            comparison.getSuspect().toExperiment(),
-            reference.toExperiment(),
-            (actual, expected) ->
-                Probes.haveOtherEffects(actual, expected)
-                    && expected.streamCells().anyMatch(cell -> cell.kind() == Cell.Kind.EFFECT));
-  }
-
   /** Describes a probe whose effects or acceptance change with one of {@code cells}. */
   public Optional<String> findDependentDecision(List<Cell> cells) {
     return findDecisionByNumber(cells, /* withOwnProbes= */ true)

@@ -142,16 +142,6 @@ public record AbandonedWrites(Comparison comparison) {
             "no experiment shows whether that matters", Remedies.declareCell(comparison, cell));
     Results results = new Results(comparison);
     if (cell.element() != null) {
-      Optional<String> effect =
-          Optional.of(cell)
-              .filter(
-                  record ->
-                      comparison.isSurplusElement(record, actor)
-                          && !without.agreesOn(record, comparison.getSeed()))
-              .flatMap(new Decisions(comparison)::findChangedEffect);
-      if (effect.isPresent()) {
-        return effect.map(violation::withConsequence);
-      }
       return Optional.of(cell)
           .filter(
               record ->

@@ -104,14 +104,6 @@ record ClaimFallbacks(Comparison comparison) {
         && comparison.getSoloRun(actor).getValue(cell) == null
         && !comparison.getInputs().collectOwnWords(actor).isEmpty()
         && Effects.streamAccepted(suspect)
-            .filter(
-                call ->
-                    suspect.getCell(call).equals(cell)
-                        && call.getActor() == actor
-                        && call.index() > claim.index())
-            .anyMatch(
-                call ->
-                    Effects.streamAccepted(comparison.getSoloRun(actor))
-                        .anyMatch(solo -> Effects.haveSameRoute(solo, call)));
+            .anyMatch(call -> suspect.getCell(call).equals(cell) && call.getActor() == actor && call.index() > claim.index());
   }
 }

@@ -101,13 +101,28 @@ record CurrentArguments(Comparison comparison) {
               .orElseGet(
                   () ->
                       streamOwnAccesses(access).anyMatch(StepAccess::isWrite)
-                          || !hasForeignWrite(access, access.index(), Integer.MAX_VALUE));
+                          ? access.getActor() < 0 || !readsReplacedWrite(access) : !hasForeignWrite(access, access.index(), Integer.MAX_VALUE));
       case WRITE, DELETE ->
           !hasForeignWrite(access, -1, Integer.MAX_VALUE)
               || streamOwnAccesses(access)
                   .anyMatch(read -> read.getType().isRead() && read.index() < access.index());
       default -> true;
     };
+  }
+
+  /** Whether {@code read} gets another actor's value, which keeps nothing of its own write. */
+  private boolean readsReplacedWrite(StepAccess read) {
+    Observation suspect = comparison.getSuspect();
+    Observation alone = comparison.getSoloRun(read.getActor());
+    return streamOwnAccesses(read).anyMatch(write -> write.isWrite() && hasForeignWrite(read, write.index(), read.index()))
+        && alone.listDifferences(comparison.getSeed()).stream()
+            .filter(cell -> cell.isState() && cell.resource().overlaps(read.getResource()) && !suspect.agreesOn(cell, alone))
+            .anyMatch(cell -> comparison.streamActors().anyMatch(other -> comparison.getSoloRun(other).agreesOn(cell, suspect)) && isSentBy(read.getActor(), cell));
+  }
+
+  private boolean isSentBy(int actor, Cell cell) {
+    Observation suspect = comparison.getSuspect();
+    return listEffects(suspect, actor).stream().anyMatch(call -> call.collectArgumentWords().containsAll(Tokens.collectWords(Objects.toString(suspect.getValue(cell)))));
   }
 
   private Optional<StepAccess> findNextWrite(StepAccess read) {

@@ -602,6 +602,7 @@ abstract class SeedingContract extends RecordingContract {
       quoteCharacter = '"',
       value = {
         "true | INSERT INTO stock (id, sku, quantity, reserved) SELECT 5#, 'N#', 77, 0 WHERE NOT EXISTS (SELECT 1 FROM stock WHERE quantity = 77)",
+        "true | INSERT INTO stock (id, sku, quantity, reserved) SELECT 5#, 'N#', 77, 0 WHERE NOT EXISTS (SELECT 1 FROM stock WHERE quantity = 77 FOR UPDATE)",
         "false | INSERT INTO stock (id, sku, quantity, reserved) SELECT 50, 'N#', 77, 0 WHERE NOT EXISTS (SELECT 1 FROM stock WHERE id = 50)",
         "false | INSERT INTO stock (id, sku, quantity, reserved) SELECT 5#, 'N#', 7#, 0 WHERE NOT EXISTS (SELECT 1 FROM stock WHERE quantity = 7#)"
       })

@@ -22,9 +22,12 @@ final class JsonFields {
   /** An absent field has {@link SqlValue#NULL}. */
   private final Map<List<String>, SqlValue> valuesByPath = new HashMap<>();
 
-  /** Ignores an array index, a container and a text that needs escapes. */
   void addField(BoundStatement query, Output output, SqlValue value) {
-    List<String> path = resolvePath(query, output);
+    addField(resolvePath(query, output), value);
+  }
+
+  /** Ignores an array index, a container and a text that needs escapes. */
+  void addField(List<String> path, SqlValue value) {
     if (value.isKnown()
         && path.stream().allMatch(FIELD_NAME.asMatchPredicate())
         && (JSON_SCALAR.matcher(value.text()).matches()
@@ -71,7 +74,7 @@ final class JsonFields {
     int depth = prefix.size();
     valuesByPath.forEach(
         (path, value) -> {
-          if (!value.isNull() && path.size() > depth && path.subList(0, depth).equals(prefix)) {
+          if (path.size() > depth && path.subList(0, depth).equals(prefix) && (!value.isNull() || hasUnreadParent(path, depth))) {
             members.computeIfAbsent(
                 path.get(depth),
                 unused ->
@@ -83,6 +86,11 @@ final class JsonFields {
     return members.entrySet().stream()
         .map(member -> "\"" + member.getKey() + "\": " + member.getValue())
         .collect(Collectors.joining(", ", "{", "}"));
+  }
+
+  /** An absent field gets its parents, because setting it has no effect without them. */
+  private boolean hasUnreadParent(List<String> path, int depth) {
+    return !valuesByPath.containsKey(path.subList(0, depth + 1));
   }
 
   private static String formatScalar(String text) {
