@@ -8,3 +8,12 @@
 - **Still reported.** A sequence number that is read after its increment, a decision on such a reread, an effect before the claim, and a fallback effect of a repeated request. So is correct code that reformats the quoted balance.
 - **Cost.** A bug in a fallback, such as a wrong price, needs a declaration.
 - **Test.** `AtomicOutcomeTest`, and the groups `alarms/atomic-outcomes` and `alarms/claim-fallback`.
+
+## Second round
+
+The tester of this fix, a model, found four real races that it had made `inconclusive`, and two more false reports.
+
+- **Fixed.** A request that sends another's value, which replaced its own, does not act on a current value (two races). A fallback may call another address
+  than the winner does, such as an apology mail. `AtomicOutcomeTest` has both as `storedAmount` and `apology`.
+- **Left open** (`current-arguments`). Two requests that read one number after `INCRBY 10` or `DECR` stay `inconclusive`, because two true balance notices look the same.
+  A mail with a value that is computed from a current counter is still reported. No fix was tried for that.

@@ -2,8 +2,9 @@
 
 - **Found by** the core's tester, a model. Two cancellations each inserted a payout row of 45, and the second answered 409. A later request refunded 90.
 - **Cause.** A refused request's change counted as left behind only if it had the value of that request's solo run. A row that equals the winner's has the count 2, against 1.
-- **Fix.** An element with more copies than any serial order has is left behind too, so the run is not cleared. It is reported if it duplicates the winner's,
-  and changes an effect that a recorded reader causes after every reference.
-- **Cost.** One probe per reader and reference in such a run. Correct code that leaves such a row is now `inconclusive`.
-- **Test.** `DuplicateLeftoverTest`. The tester's flow is now reported.
-- **Left open** (`undecided`). The race stays `inconclusive` if the two rows differ, or no reader's effect changes.
+- **Fix.** An element with more copies than any serial order has is left behind too, so the run is `inconclusive`.
+- **Failed attempt.** Reporting the duplicate if it changes a reader's effect proved the double refund. The tester of that fix, a model, then got three false reports
+  on logs of attempts that a mail quotes. No experiment tells the two apart, so it was undone.
+- **Cost.** Correct code that leaves such a row is `inconclusive` too.
+- **Test.** `DuplicateLeftoverTest`.
+- **Left open** (`undecided`). The race is reported only if its key is declared `business`.

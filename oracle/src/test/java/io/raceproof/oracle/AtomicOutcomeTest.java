@@ -11,7 +11,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 class AtomicOutcomeTest {
   @ParameterizedTest
   @CsvSource({
-    "balanceNotice, false", "storedAmount, true", "apology, false",
+    "balanceNotice, false",
+    "storedAmount, true",
+    "apology, false",
     "sequenceNumber, true",
     "firstOrderDiscount, true",
     "lockedReload, false",

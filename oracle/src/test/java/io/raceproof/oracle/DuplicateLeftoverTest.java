@@ -26,7 +26,10 @@ class DuplicateLeftoverTest {
 
   @Test
   void reportsADeclaredDuplicate() {
-    assertThat(addSettlement(createCancellations(false)).withResource("payouts:*", Kind.BUSINESS).judgeAllInterleavings(true))
+    assertThat(
+            addSettlement(createCancellations(false))
+                .withResource("payouts:*", Kind.BUSINESS)
+                .judgeAllInterleavings(true))
         .anyMatch(Judgment.Harmful.class::isInstance);
   }
 

@@ -104,6 +104,10 @@ record ClaimFallbacks(Comparison comparison) {
         && comparison.getSoloRun(actor).getValue(cell) == null
         && !comparison.getInputs().collectOwnWords(actor).isEmpty()
         && Effects.streamAccepted(suspect)
-            .anyMatch(call -> suspect.getCell(call).equals(cell) && call.getActor() == actor && call.index() > claim.index());
+            .anyMatch(
+                call ->
+                    suspect.getCell(call).equals(cell)
+                        && call.getActor() == actor
+                        && call.index() > claim.index());
   }
 }

@@ -101,7 +101,8 @@ record CurrentArguments(Comparison comparison) {
               .orElseGet(
                   () ->
                       streamOwnAccesses(access).anyMatch(StepAccess::isWrite)
-                          ? access.getActor() < 0 || !readsReplacedWrite(access) : !hasForeignWrite(access, access.index(), Integer.MAX_VALUE));
+                          ? access.getActor() < 0 || !readsReplacedWrite(access)
+                          : !hasForeignWrite(access, access.index(), Integer.MAX_VALUE));
       case WRITE, DELETE ->
           !hasForeignWrite(access, -1, Integer.MAX_VALUE)
               || streamOwnAccesses(access)
@@ -114,15 +115,30 @@ record CurrentArguments(Comparison comparison) {
   private boolean readsReplacedWrite(StepAccess read) {
     Observation suspect = comparison.getSuspect();
     Observation alone = comparison.getSoloRun(read.getActor());
-    return streamOwnAccesses(read).anyMatch(write -> write.isWrite() && hasForeignWrite(read, write.index(), read.index()))
+    return streamOwnAccesses(read)
+            .anyMatch(
+                write -> write.isWrite() && hasForeignWrite(read, write.index(), read.index()))
         && alone.listDifferences(comparison.getSeed()).stream()
-            .filter(cell -> cell.isState() && cell.resource().overlaps(read.getResource()) && !suspect.agreesOn(cell, alone))
-            .anyMatch(cell -> comparison.streamActors().anyMatch(other -> comparison.getSoloRun(other).agreesOn(cell, suspect)) && isSentBy(read.getActor(), cell));
+            .filter(
+                cell ->
+                    cell.isState()
+                        && cell.resource().overlaps(read.getResource())
+                        && !suspect.agreesOn(cell, alone))
+            .anyMatch(
+                cell ->
+                    comparison
+                            .streamActors()
+                            .anyMatch(other -> comparison.getSoloRun(other).agreesOn(cell, suspect))
+                        && isSentBy(read.getActor(), cell));
   }
 
   private boolean isSentBy(int actor, Cell cell) {
     Observation suspect = comparison.getSuspect();
-    return listEffects(suspect, actor).stream().anyMatch(call -> call.collectArgumentWords().containsAll(Tokens.collectWords(Objects.toString(suspect.getValue(cell)))));
+    return listEffects(suspect, actor).stream()
+        .anyMatch(
+            call ->
+                call.collectArgumentWords()
+                    .containsAll(Tokens.collectWords(Objects.toString(suspect.getValue(cell)))));
   }
 
   private Optional<StepAccess> findNextWrite(StepAccess read) {

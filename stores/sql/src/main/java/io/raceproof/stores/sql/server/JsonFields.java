@@ -74,7 +74,9 @@ final class JsonFields {
     int depth = prefix.size();
     valuesByPath.forEach(
         (path, value) -> {
-          if (path.size() > depth && path.subList(0, depth).equals(prefix) && (!value.isNull() || hasUnreadParent(path, depth))) {
+          if (path.size() > depth
+              && path.subList(0, depth).equals(prefix)
+              && (!value.isNull() || hasUnreadParent(path, depth))) {
             members.computeIfAbsent(
                 path.get(depth),
                 unused ->

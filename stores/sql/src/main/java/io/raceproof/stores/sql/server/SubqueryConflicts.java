@@ -25,6 +25,7 @@ record SubqueryConflicts(Database database, Set<String> overlappedTemplates) {
         recorded.stream()
             .filter(write -> write.requestKind() == SqlRequest.Kind.AUTOCOMMIT)
             .filter(write -> hasUnlockedSubquery(write) && write.getResult().hasAffectedRows())
+            .filter(write -> !locksRows(write))
             .toList();
     return writes.stream()
         .filter(
@@ -85,9 +86,14 @@ record SubqueryConflicts(Database database, Set<String> overlappedTemplates) {
             : "(?i)serializable|repeatable.read";
     return statement.getModel().kind().isWrite()
         && statement.scans().size() > 1
-        && !statement.getModel().traits().contains(StatementModel.Trait.LOCKING)
+        // No row lock covers the row that another statement is about to insert.
+        && (statement.getModel().kind().isInsert() || !locksRows(statement))
         && statement.session().server().settings().stream()
             .noneMatch(setting -> setting.value().matches(serializingLevels));
+  }
+
+  private static boolean locksRows(BoundStatement statement) {
+    return statement.getModel().traits().contains(StatementModel.Trait.LOCKING);
   }
 
   private static boolean mayChangeSubquery(BoundStatement write, BoundStatement reader) {
