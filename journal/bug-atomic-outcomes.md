@@ -16,4 +16,4 @@ The tester of this fix, a model, found four real races that it had made `inconcl
 - **Fixed.** A request that sends another's value, which replaced its own, does not act on a current value (two races). A fallback may call another address
   than the winner does, such as an apology mail. `AtomicOutcomeTest` has both as `storedAmount` and `apology`.
 - **Left open** (`current-arguments`). Two requests that read one number after `INCRBY 10` or `DECR` stay `inconclusive`, because two true balance notices look the same.
-  A mail with a value that is computed from a current counter is still reported. No fix was tried for that.
+  A mail with a value that is computed from a current counter is still reported (`atomic-mails`). No fix was tried for that.

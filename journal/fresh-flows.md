@@ -16,6 +16,6 @@ Three further testers, all models, read the newest changes first and aimed their
 |---|---|---|---|
 | 409db34c | 34 | 5, all regressions | 4 of 4 |
 | After cf9eae51 | 39 | 6 | 6 of 9 |
-| 830bf2ea | 31 | 6, at least three of them regressions | 1 of 5. The other four were regressions |
+| 830bf2ea | 31 | 6: [three regressions](bug-duplicate-leftover.md), [two mails](bug-atomic-outcomes.md#second-round) and [a JSON field](bug-json-parent.md) | 1 of 5. The other four were regressions |
 
 No fresh set has been clean yet.
