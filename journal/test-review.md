@@ -181,3 +181,19 @@ A sixth reviewer, a model and the author of none of these changes, read the diff
 | `DecodedText` | Stricter. Its only change since 79ac6e69 is T5's restoration (eb5356b2), which replaced 11 lines by 26. Every decoder and caller remains |
 
 The other changes in this range only add tests.
+
+## Changes up to 06eb342d
+
+A reviewer, a model and the author of none of these changes, read the diffs since c8b52708, and 36c9d4dd, which the previous section omits. It ran no tests.
+
+| Test | Verdict |
+|---|---|
+| `ClusterObserver`, `FindingSampler` (36c9d4dd) | Slightly looser, and [accepted](bug-C2.md). A `pending` or `inconclusive` signature can be absent from one sample unnoticed, if a listed group still names its resources. It is never carried twice, so a lasting loss shows unless it starts in the last sample. A report is never carried |
+| `DuplicateLeftoverTest` | Looser, and [deliberate](bug-duplicate-leftover.md): the double refund must be reported only on a key declared `business`. Otherwise one run must be undecided and none harmful. The README lists the miss under `undecided`, but at this commit no `@KnownBug` keeps the old expectation, unlike in `GeneratedIdTest` |
+| `AtomicOutcomeTest` | Stricter: two new flows. The ten earlier ones keep their code paths and expectations |
+| `SeedingContract` | Stricter: one new statement with `FOR UPDATE`, under the same assertion |
+| `cases/alarms` | As strict: only new flows use the new declarations, `RECALL_CASES` and the new entries of `OPEN_CASES` |
+| `cases/operator` | As strict: helpers were extracted with the earlier values. No earlier case deposits the delayed amount, 31 |
+| `rerun_on_two_instances` | As strict: two warm-up requests on other cards follow the verdict. The lost update is still required |
+| `LargeTableCase` | As strict: the same 600,000 rows are inserted once, before the first traffic |
+| `cases/groups.tsv` | As strict: only new cases entered the open groups |
