@@ -53,6 +53,16 @@ and not with set 6 (45 of 80), whose correct flows were written to race.
 | Stale for good: any write after a stale read of another key | A subscription to a deleted listing, a session after a reset | The cell repeats a value of its source, has a time to live, or is filled by a read-only request |
 | Proofs on the order of an array's elements | A recency list, a rotation | Only anomalies |
 
+The first score of set 7 had two false reports, and each narrowed a proof. Neither change costs a confirmed bug in the recorded trials of sets 1 to 6.
+
+| First statement | Counterexample | Narrowed to |
+|---|---|---|
+| Oversell: a number is a status code unless it is additive | `campaignoverrun`: `least(budget, spent + amount)` is not additive, so the spend was taken for a single-use mark | The request must store the same number or nothing from two other initial values. One nearby value was not enough: close to the limit, it is capped too |
+| Lost write: the cell decides an acceptance | `crawlerbucket`: a token bucket without a time to live has the same commands as stock that loses a decrement | A refusal with status 429 or 503 proves nothing, here or in an oversell. HTTP defines both as temporary |
+
+The other option for the bucket was to require that the refused request would write something else. It was rejected unbuilt: a stock service's endpoint often writes nothing but the stock.
+A limiter that refuses with another status is still reported.
+
 A net amount that matches no serial order is not proven. Without a declared amount field, a soft limit with a charge and an automatic top-up both have it.
 
 Deleting the rule for missing writes let the count of work clear a workflow that nobody completes. A cell now counts work only if the run adds an event to it.

@@ -53,6 +53,7 @@ final class ModelClient {
   private int sectionStartIndex = Integer.MAX_VALUE;
   private boolean finished;
   private long clockOffsetMillis;
+  private int responseStatus = 200;
 
   ModelClient(
       int actor,
@@ -73,6 +74,12 @@ final class ModelClient {
     clockOffsetMillis += millis;
   }
 
+  /** Sets the response's status, and returns its body. */
+  String refuseRequest(int status) {
+    responseStatus = status;
+    return "refused";
+  }
+
   boolean isFinished() {
     return finished;
   }
@@ -90,7 +97,7 @@ final class ModelClient {
               List.of(new HttpHeader("x-request-id", getRequestId())),
               "",
               body,
-              200),
+              responseStatus),
           List.of(),
           RunStep.Execution.INJECTED);
       finished = true;

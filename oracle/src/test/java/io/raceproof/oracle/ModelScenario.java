@@ -162,6 +162,6 @@ final class ModelScenario {
     return name;
   }
 
-  /** A POST request, and the handler that returns its response body. The status is always 200. */
+  /** A POST request, and the handler that returns its response body. The default status is 200. */
   record Request(String uri, Function<ModelClient, String> handler) {}
 }

@@ -184,6 +184,61 @@ class ProofsTest {
             });
   }
 
+  /** The number stops at its limit, so it ends alike after one request and after two. */
+  @ParameterizedTest
+  @CsvSource({"9000, true, false", "9990, true, false", "9000, false, true"})
+  void takesANumberForAMarkOnlyIfItIsAssigned(long initial, boolean capped, boolean proven) {
+    ModelScenario scenario =
+        ModelScenario.createTwin("two bookings")
+            .withValue("level:c1", initial)
+            .withValue("booked:c1", 0)
+            .withRequests(
+                "/book?campaign=c1&amount=",
+                List.of("1200", "1100"),
+                (client, text) -> {
+                  long level = client.getNumber("level:c1");
+                  if (level >= 10_000) {
+                    return client.refuseRequest(410);
+                  }
+                  long amount = Long.parseLong(text);
+                  client.set("level:c1", capped ? Math.min(10_000, level + amount) : 10_000);
+                  client.increment("booked:c1", amount);
+                  return "ok";
+                });
+    assertThat(findStrongest(scenario.judgeAllInterleavings(false)).assessment().proofs())
+        .isEqualTo(proven ? List.of(ProofKind.OVERSELL) : List.of());
+  }
+
+  /** With enough for both, a decrement is lost. With enough for one, both are accepted. */
+  @ParameterizedTest
+  @CsvSource({
+    "9, 1, 409, PROVEN",
+    "9, 1, 429, ANOMALY",
+    "9, 1, 503, ANOMALY",
+    "90, 5, 429, ANOMALY",
+    "1, 1, 409, PROVEN",
+    "1, 1, 429, ANOMALY",
+    "7, 5, 429, ANOMALY"
+  })
+  void provesNothingByARefusalThatAsksForALaterRetry(
+      long initial, long cost, int status, Judgments.State expected) {
+    ModelScenario scenario =
+        ModelScenario.createTwin("two withdrawals")
+            .withValue("units:b1", initial)
+            .withRequests(
+                "/take?bucket=b1&user=",
+                USERS,
+                (client, user) -> {
+                  long unitCount = client.getNumber("units:b1");
+                  if (unitCount < cost) {
+                    return client.refuseRequest(status);
+                  }
+                  client.set("units:b1", unitCount - cost);
+                  return "ok";
+                });
+    assertThat(Judgments.getState(scenario.judgeAllInterleavings(false))).isEqualTo(expected);
+  }
+
   private static ModelScenario createLastUnit(String sku) {
     return ModelScenario.createTwin("the last unit")
         .withValue("stock:" + sku, 1)

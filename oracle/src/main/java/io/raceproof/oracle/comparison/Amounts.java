@@ -8,6 +8,7 @@ import io.raceproof.protocol.event.AccessType;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Measures by how much {@code actor} changes the number in {@code cell}. */
 public record Amounts(Comparison comparison, Cell cell, int actor) {
@@ -49,6 +50,29 @@ public record Amounts(Comparison comparison, Cell cell, int actor) {
         .flatMap(run -> findDelta(comparison.getSeed(), run))
         .filter(delta -> delta.signum() == 0)
         .isPresent();
+  }
+
+  /**
+   * Whether the actor stores one number or nothing, whatever the initial value. A sum that stops at
+   * a limit does so only near that limit, so a distant value is tried too, if the cell can hold it.
+   */
+  public boolean isAssigned() {
+    Observation alone = comparison.getSoloRun(actor);
+    Optional<BigDecimal> delta = findSoloDelta();
+    if (delta.isEmpty() || observeWithOffset(alone).isEmpty()) {
+      return false;
+    }
+    BigDecimal assigned = alone.findNumber(cell).orElseThrow();
+    return Stream.of(BigDecimal.ONE, LARGE_OFFSET)
+        .map(factor -> delta.get().multiply(factor))
+        .map(comparison.getSeed().findNumber(cell).orElseThrow()::subtract)
+        .allMatch(
+            initial ->
+                createExperiment(alone, initial)
+                    .flatMap(comparison.getObserver()::observeRaw)
+                    .flatMap(run -> run.findNumber(cell))
+                    .filter(end -> end.compareTo(assigned) != 0 && end.compareTo(initial) != 0)
+                    .isEmpty());
   }
 
   public boolean hasStaleRead() {

@@ -5,6 +5,7 @@ import io.raceproof.oracle.experiment.StateEdit;
 import io.raceproof.oracle.outcome.Behavior;
 import io.raceproof.oracle.outcome.Cell;
 import io.raceproof.oracle.outcome.CellEditor;
+import io.raceproof.oracle.outcome.Messages;
 import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.oracle.outcome.StepAccess;
 import io.raceproof.oracle.outcome.Tokens;
@@ -64,6 +65,12 @@ public record Refusal(Comparison comparison, Observation serial, Observation bef
       }
     }
     return refusals;
+  }
+
+  /** Whether the actor is refused because of load, as by a rate limiter. */
+  public boolean limitsLoad() {
+    return Messages.countLoadRefusals(serial.getBehavior(actor).steps())
+        > Messages.countLoadRefusals(comparison.getSoloBehavior(actor).steps());
   }
 
   /** Whether the client is told of the refusal. */

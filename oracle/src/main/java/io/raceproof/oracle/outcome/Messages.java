@@ -3,10 +3,12 @@ package io.raceproof.oracle.outcome;
 import io.raceproof.payload.HttpBodies;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.http.HttpHeader;
 import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.protocol.http.RecordedResponse;
+import io.raceproof.protocol.run.RunStep;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -32,6 +34,19 @@ public final class Messages {
     return isHttp(event) && !event.operation().response().isEmpty()
         ? Optional.of(RecordedResponse.decode(event.operation().response()))
         : Optional.empty();
+  }
+
+  /**
+   * Counts the responses with a status that HTTP defines as a temporary refusal because of load:
+   * 429 (RFC 6585) and 503 (RFC 9110).
+   */
+  public static long countLoadRefusals(List<RunStep> steps) {
+    return steps.stream()
+        .map(RunStep::event)
+        .filter(event -> event.kind() == EventKind.ENTRY)
+        .flatMap(event -> decodeResponse(event).stream())
+        .filter(response -> response.status() == 429 || response.status() == 503)
+        .count();
   }
 
   /** Whether HTTP defines the request's method as read-only. */

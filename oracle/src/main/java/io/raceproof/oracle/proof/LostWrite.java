@@ -6,6 +6,7 @@ import io.raceproof.oracle.comparison.Comparison;
 import io.raceproof.oracle.comparison.Edge;
 import io.raceproof.oracle.comparison.cause.Attribution;
 import io.raceproof.oracle.comparison.cause.Violation;
+import io.raceproof.oracle.comparison.probe.Contrast;
 import io.raceproof.oracle.comparison.probe.Decisions;
 import io.raceproof.oracle.comparison.probe.Healing;
 import io.raceproof.oracle.comparison.probe.Probes;
@@ -49,36 +50,32 @@ record LostWrite(Comparison comparison, Violation violation) {
       return Optional.empty();
     }
     Attribution attribution = new Attribution(comparison, violation);
+    Optional<Cell> business = lost.stream().filter(comparison.getContext()::isBusiness).findFirst();
+    if (business.isPresent()) {
+      return Optional.of(
+          ProvenHarm.ofHigh(
+              ProofKind.LOST_WRITE,
+              attribution.nameCell(business.get()),
+              List.of(),
+              "The key is declared as business data."));
+    }
+    Optional<Contrast> decision = new Decisions(comparison).findDependentDecision(lost);
+    if (decision.isPresent()) {
+      // A limit on load promises no exact count, whatever amounts it adds up.
+      return decision
+          .filter(contrast -> !contrast.limitsLoad())
+          .map(
+              contrast ->
+                  ProvenHarm.ofHigh(
+                      ProofKind.LOST_WRITE,
+                      attribution.nameCell(lost.get(0)),
+                      contrast.listRuns(),
+                      Decisions.describeDecision(contrast)));
+    }
     return lost.stream()
-        .filter(comparison.getContext()::isBusiness)
+        .filter(cell -> holdsOwnData(cell, victim))
         .findFirst()
-        .map(
-            cell ->
-                ProvenHarm.ofHigh(
-                    ProofKind.LOST_WRITE,
-                    attribution.nameCell(cell),
-                    List.of(),
-                    "The key is declared as business data."))
-        .or(
-            () ->
-                new Decisions(comparison)
-                    .findDependentDecision(lost)
-                    .map(
-                        decision ->
-                            ProvenHarm.ofHigh(
-                                ProofKind.LOST_WRITE,
-                                attribution.nameCell(lost.get(0)),
-                                decision.listRuns(),
-                                Decisions.describeDecision(decision))))
-        .or(
-            () ->
-                lost.stream()
-                    .filter(cell -> holdsOwnData(cell, victim))
-                    .findFirst()
-                    .map(
-                        cell ->
-                            ProvenHarm.ofLow(
-                                ProofKind.LOST_WRITE, attribution.nameCell(cell), List.of())));
+        .map(cell -> ProvenHarm.ofLow(ProofKind.LOST_WRITE, attribution.nameCell(cell), List.of()));
   }
 
   /** A request with a safe method promises its client no write. */

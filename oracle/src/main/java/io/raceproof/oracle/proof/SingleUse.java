@@ -44,11 +44,15 @@ record SingleUse(DoubleWins wins, Comparison comparison) {
     // A field that the use adds to a document cannot be reverted by itself.
     List<Cell> seeded =
         flags.stream().filter(cell -> comparison.getSeed().getValue(cell) != null).toList();
-    // A number is a status code if an actor does not add to it.
+    // A number is a status code if an actor assigns it.
     return Stream.<Supplier<List<Cell>>>of(
             () -> flags,
             () -> seeded,
-            () -> marks.stream().filter(cell -> !mayCount(cell) || isAssigned(cell)).toList())
+            () ->
+                marks.stream()
+                    .filter(
+                        cell -> !mayCount(cell) || new Amounts(comparison, cell, 0).isAssigned())
+                    .toList())
         .map(Supplier::get)
         .filter(this::decideRefusals)
         .map(cells -> cells.get(0))
@@ -93,11 +97,6 @@ record SingleUse(DoubleWins wins, Comparison comparison) {
         && comparison.getSeed().getValue(cell) != null
         && runs.stream().allMatch(run -> run.findNumber(cell).isPresent())
         && !runs.stream().allMatch(run -> Set.of("0", "1").contains(run.getValue(cell)));
-  }
-
-  private boolean isAssigned(Cell cell) {
-    Amounts amounts = new Amounts(comparison, cell, 0);
-    return amounts.observeWithOffset(comparison.getSoloRun(0)).isPresent() && !amounts.isAdditive();
   }
 
   private boolean decideRefusals(List<Cell> cells) {

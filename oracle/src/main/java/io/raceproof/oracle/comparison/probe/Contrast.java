@@ -1,5 +1,6 @@
 package io.raceproof.oracle.comparison.probe;
 
+import io.raceproof.oracle.outcome.Messages;
 import io.raceproof.protocol.event.Site;
 import io.raceproof.protocol.run.Run;
 import java.util.List;
@@ -10,6 +11,11 @@ import java.util.List;
  * @param reader the probe's entry
  */
 public record Contrast(Site reader, Run first, Run second) {
+  /** Whether one of the runs refuses the probe because of load, as a rate limiter does. */
+  public boolean limitsLoad() {
+    return Messages.countLoadRefusals(first.steps()) != Messages.countLoadRefusals(second.steps());
+  }
+
   public List<Run> listRuns() {
     return List.of(first, second);
   }
