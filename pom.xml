@@ -19,6 +19,7 @@
     <module>stores/sql</module>
     <module>stores/kafka</module>
     <module>stores/rabbitmq</module>
+    <module>redaction</module>
     <module>emitter</module>
     <module>agent</module>
     <module>analysis</module>
@@ -108,6 +109,11 @@
       <dependency>
         <groupId>io.raceproof</groupId>
         <artifactId>raceproof-sandbox</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.raceproof</groupId>
+        <artifactId>raceproof-redaction</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

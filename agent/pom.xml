@@ -22,6 +22,10 @@
     </dependency>
     <dependency>
       <groupId>io.raceproof</groupId>
+      <artifactId>raceproof-redaction</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.raceproof</groupId>
       <artifactId>raceproof-stores-redis</artifactId>
     </dependency>
     <dependency>

@@ -89,10 +89,15 @@
       <version>0.12.6</version>
       <scope>test</scope>
     </dependency>
-    <!-- A sandbox's output is redacted by the agent's rules. Tests also attach the agent's jar. -->
+    <dependency>
+      <groupId>io.raceproof</groupId>
+      <artifactId>raceproof-redaction</artifactId>
+    </dependency>
+    <!-- Tests attach the agent's jar. -->
     <dependency>
       <groupId>io.raceproof</groupId>
       <artifactId>raceproof-agent</artifactId>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>io.raceproof</groupId>

@@ -68,7 +68,7 @@ final class JwtLibraries {
             .signWith(key)
             .compact();
     Files.writeString(Path.of("redaction.key"), "key");
-    Class<?> type = Class.forName("io.raceproof.agent.redact.Redactor");
+    Class<?> type = Class.forName("io.raceproof.redaction.Redactor");
     Object redactor =
         type.getMethod("create", Path.class, List.class).invoke(null, Path.of(""), List.of());
     String redacted = (String) type.getMethod("redactText", String.class).invoke(redactor, token);

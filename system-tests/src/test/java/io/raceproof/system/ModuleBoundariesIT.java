@@ -1,7 +1,5 @@
 package io.raceproof.system;
 
-import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
-import static com.tngtech.archunit.core.domain.JavaClass.Predicates.simpleNameEndingWith;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -33,12 +31,14 @@ class ModuleBoundariesIT {
           Map.entry("stores/sql", STORE_DEPENDENCIES),
           Map.entry("stores/kafka", STORE_DEPENDENCIES),
           Map.entry("stores/rabbitmq", STORE_DEPENDENCIES),
+          Map.entry("redaction", List.of("protocol", "payload", "stores/redis", "stores/sql")),
           Map.entry("emitter", List.of("protocol")),
           Map.entry(
               "agent",
               List.of(
                   "protocol",
                   "payload",
+                  "redaction",
                   "emitter",
                   "stores/redis",
                   "stores/sql",
@@ -56,6 +56,7 @@ class ModuleBoundariesIT {
                   "protocol",
                   "payload",
                   "stores/api",
+                  "redaction",
                   "analysis",
                   "invariant",
                   "oracle",
@@ -105,13 +106,7 @@ class ModuleBoundariesIT {
                   .whereLayer(module.getKey())
                   .mayOnlyAccessLayers(module.getValue().toArray(String[]::new));
     }
-    // A sandbox's output is redacted by the code that redacts production's events.
-    architecture
-        .ignoreDependency(
-            resideInAPackage("io.raceproof.replay.redact"),
-            resideInAPackage("io.raceproof.agent.redact")
-                .or(simpleNameEndingWith("OperationScanner")))
-        .check(CLASSES);
+    architecture.check(CLASSES);
   }
 
   @Test
@@ -152,7 +147,8 @@ class ModuleBoundariesIT {
   void agentUsesNoLibraryThatItsJarOmits() {
     noClasses()
         .that()
-        .resideInAnyPackage("io.raceproof.agent..", "io.raceproof.emitter..")
+        .resideInAnyPackage(
+            "io.raceproof.agent..", "io.raceproof.emitter..", "io.raceproof.redaction..")
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage(

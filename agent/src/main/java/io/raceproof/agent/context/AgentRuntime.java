@@ -1,7 +1,7 @@
 package io.raceproof.agent.context;
 
-import io.raceproof.agent.redact.Redactor;
 import io.raceproof.agent.site.SiteCapture;
+import io.raceproof.redaction.Redactor;
 
 /** The process-wide collaborators of the hooks. Set once, before any class is instrumented. */
 @SuppressWarnings("NullAway.Init")

@@ -1,7 +1,7 @@
 package io.raceproof.agent.context;
 
-import io.raceproof.agent.redact.Redactor;
 import io.raceproof.protocol.event.ConsumedValue;
+import io.raceproof.redaction.Redactor;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

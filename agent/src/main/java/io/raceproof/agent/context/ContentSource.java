@@ -1,6 +1,6 @@
 package io.raceproof.agent.context;
 
-import io.raceproof.agent.redact.Redactor;
+import io.raceproof.redaction.Redactor;
 
 /**
  * What a hook captured of a completed operation, before redaction, classification and encoding. It

@@ -1,7 +1,6 @@
 package io.raceproof.agent.context;
 
 import io.raceproof.agent.memory.MemoryAccount.Reservation;
-import io.raceproof.agent.redact.Redactor;
 import io.raceproof.protocol.clock.CausalContext;
 import io.raceproof.protocol.clock.Label;
 import io.raceproof.protocol.clock.StepPath;
@@ -12,6 +11,7 @@ import io.raceproof.protocol.event.MessageLink;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Site;
 import io.raceproof.protocol.event.TaskState;
+import io.raceproof.redaction.Redactor;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;

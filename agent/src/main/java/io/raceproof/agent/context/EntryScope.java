@@ -1,8 +1,5 @@
 package io.raceproof.agent.context;
 
-import io.raceproof.agent.redact.EntryCredentials;
-import io.raceproof.agent.redact.EventScrubber;
-import io.raceproof.agent.redact.Redactor;
 import io.raceproof.agent.sql.RecordedQueries;
 import io.raceproof.emitter.EventHold;
 import io.raceproof.protocol.clock.CausalContext;
@@ -13,6 +10,9 @@ import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Site;
 import io.raceproof.protocol.event.TaskState;
+import io.raceproof.redaction.EntryCredentials;
+import io.raceproof.redaction.EventScrubber;
+import io.raceproof.redaction.Redactor;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;

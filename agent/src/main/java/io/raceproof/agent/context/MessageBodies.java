@@ -1,8 +1,8 @@
 package io.raceproof.agent.context;
 
-import io.raceproof.agent.redact.Redactor;
 import io.raceproof.emitter.EventBuffer;
 import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.redaction.Redactor;
 import java.nio.ByteBuffer;
 
 /** Copies the bodies of brokers' messages. */

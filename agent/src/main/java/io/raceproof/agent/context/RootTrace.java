@@ -1,6 +1,5 @@
 package io.raceproof.agent.context;
 
-import io.raceproof.agent.redact.Redactor;
 import io.raceproof.protocol.clock.StepPath;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Completion;
@@ -8,6 +7,7 @@ import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.MessageLink;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Protocol;
+import io.raceproof.redaction.Redactor;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

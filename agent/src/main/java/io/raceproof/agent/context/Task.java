@@ -1,7 +1,6 @@
 package io.raceproof.agent.context;
 
 import io.raceproof.agent.memory.MemoryAccount.Reservation;
-import io.raceproof.agent.redact.Redactor;
 import io.raceproof.protocol.clock.Label;
 import io.raceproof.protocol.clock.StepPath;
 import io.raceproof.protocol.clock.TaskClock;
@@ -11,6 +10,7 @@ import io.raceproof.protocol.event.ConsumedValue;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Site;
 import io.raceproof.protocol.event.WorkerJobFrames;
+import io.raceproof.redaction.Redactor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;

@@ -2,13 +2,13 @@ package io.raceproof.agent.context;
 
 import io.raceproof.agent.context.Activation.Iteration;
 import io.raceproof.agent.context.Activation.Kind;
-import io.raceproof.agent.redact.Redactor;
 import io.raceproof.agent.site.SiteCapture;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.ConsumedValue;
 import io.raceproof.protocol.event.MessageLink;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Site;
+import io.raceproof.redaction.Redactor;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

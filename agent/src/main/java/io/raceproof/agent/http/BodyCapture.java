@@ -2,10 +2,10 @@ package io.raceproof.agent.http;
 
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.memory.MemoryAccount;
-import io.raceproof.agent.redact.Redactor;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.http.HttpBody;
 import io.raceproof.protocol.http.HttpHeader;
+import io.raceproof.redaction.Redactor;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;

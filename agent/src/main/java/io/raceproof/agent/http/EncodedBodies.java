@@ -1,7 +1,7 @@
 package io.raceproof.agent.http;
 
-import io.raceproof.agent.redact.Redactor;
 import io.raceproof.payload.format.Compression;
+import io.raceproof.redaction.Redactor;
 import org.jspecify.annotations.Nullable;
 
 /** Redacts a body through its content encoding. */

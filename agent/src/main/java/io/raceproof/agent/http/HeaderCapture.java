@@ -1,12 +1,12 @@
 package io.raceproof.agent.http;
 
-import io.raceproof.agent.redact.EntryCredentials;
-import io.raceproof.agent.redact.HeaderName;
-import io.raceproof.agent.redact.Redactor;
 import io.raceproof.payload.protobuf.SchemaResolver;
 import io.raceproof.protocol.clock.Baggage;
 import io.raceproof.protocol.clock.CausalContext;
 import io.raceproof.protocol.http.HttpHeader;
+import io.raceproof.redaction.EntryCredentials;
+import io.raceproof.redaction.HeaderName;
+import io.raceproof.redaction.Redactor;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,10 +1,10 @@
 package io.raceproof.agent.http;
 
-import io.raceproof.agent.redact.Redactor;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.http.HttpBody;
 import io.raceproof.protocol.http.HttpHeader;
 import io.raceproof.protocol.http.RecordedRequest;
+import io.raceproof.redaction.Redactor;
 import java.net.URI;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -2,7 +2,6 @@ package io.raceproof.agent.replay;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.raceproof.agent.redact.JwtSignatures;
 import io.raceproof.agent.util.Reflection;
 import io.raceproof.agent.util.WeakIdentityMap;
 import io.raceproof.agent.weave.Advice.After;
@@ -10,6 +9,7 @@ import io.raceproof.agent.weave.Advice.Argument;
 import io.raceproof.agent.weave.Advice.Before;
 import io.raceproof.agent.weave.Advice.Return;
 import io.raceproof.agent.weave.Advice.This;
+import io.raceproof.redaction.JwtSignatures;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.Set;

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.agent.memory.AgentMemory;
-import io.raceproof.agent.redact.Redactor;
 import io.raceproof.agent.site.SiteCapture;
 import io.raceproof.emitter.DeferredEvent;
 import io.raceproof.emitter.MemoryBudget;
@@ -15,6 +14,7 @@ import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.event.Protocol;
+import io.raceproof.redaction.Redactor;
 import java.util.Base64;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;

@@ -2,13 +2,13 @@ package io.raceproof.agent.context;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.raceproof.agent.redact.Redactor;
 import io.raceproof.agent.site.SiteCapture;
 import io.raceproof.emitter.DeferredEvent;
 import io.raceproof.protocol.clock.HybridClock;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Origin;
+import io.raceproof.redaction.Redactor;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;

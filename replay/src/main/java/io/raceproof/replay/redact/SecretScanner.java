@@ -2,9 +2,6 @@ package io.raceproof.replay.redact;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.raceproof.agent.hook.jdbc.SqlOperationScanner;
-import io.raceproof.agent.hook.redis.RedisOperationScanner;
-import io.raceproof.agent.redact.Redactor;
 import io.raceproof.payload.HttpBodies;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.codec.Hashing;
@@ -16,6 +13,9 @@ import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.protocol.http.RecordedResponse;
 import io.raceproof.protocol.run.StoreState;
+import io.raceproof.redaction.Redactor;
+import io.raceproof.redaction.redis.RedisOperationScanner;
+import io.raceproof.redaction.sql.SqlOperationScanner;
 import io.raceproof.replay.minimize.OperationRewriting;
 import io.raceproof.sandbox.testbed.SecretMask;
 import io.raceproof.stores.api.ValueRewriter;

@@ -3,8 +3,8 @@ package io.raceproof.system.privacy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.example.privacy.Sample;
-import io.raceproof.agent.redact.Redactor;
 import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.redaction.Redactor;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

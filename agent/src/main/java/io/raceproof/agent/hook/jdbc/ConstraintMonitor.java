@@ -3,6 +3,7 @@ package io.raceproof.agent.hook.jdbc;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.sql.CatalogThread;
 import io.raceproof.emitter.Emitter;
+import io.raceproof.redaction.sql.SchemaNames;
 import io.raceproof.stores.sql.model.ConstraintReader;
 import io.raceproof.stores.sql.model.SchemaConstraints;
 import io.raceproof.stores.sql.model.SqlIdentity;
@@ -309,7 +310,7 @@ final class ConstraintMonitor {
 
   private SchemaNames readNames(Connection connection) {
     try {
-      return SchemaNames.readNames(
+      return SchemaNamesReader.readNames(
           connection,
           schema.identity.dialect(),
           schema.resolveName(),

@@ -2,12 +2,13 @@ package io.raceproof.agent.hook.jdbc;
 
 import io.raceproof.agent.context.ContentSource;
 import io.raceproof.agent.context.EventContent;
-import io.raceproof.agent.redact.Redactor;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Protocol;
+import io.raceproof.redaction.Redactor;
+import io.raceproof.redaction.sql.SqlRedaction;
 import io.raceproof.stores.sql.model.Execution;
 import io.raceproof.stores.sql.model.SchemaConstraints;
 import io.raceproof.stores.sql.model.SqlClassifier;

@@ -1,5 +1,6 @@
 package io.raceproof.agent.hook.jdbc;
 
+import io.raceproof.redaction.sql.SchemaNames;
 import io.raceproof.stores.sql.model.Execution;
 import io.raceproof.stores.sql.model.SchemaConstraints;
 import io.raceproof.stores.sql.model.TableScan;

@@ -1,9 +1,9 @@
 package io.raceproof.agent.hook.kafka;
 
 import io.raceproof.agent.context.MessageBodies;
-import io.raceproof.agent.redact.Redactor;
 import io.raceproof.agent.util.Reflection;
 import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.redaction.Redactor;
 import io.raceproof.stores.kafka.model.KafkaRecord;
 import java.nio.ByteBuffer;
 import java.util.Arrays;

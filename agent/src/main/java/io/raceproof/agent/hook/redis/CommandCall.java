@@ -6,7 +6,6 @@ import io.raceproof.agent.context.ContentSource;
 import io.raceproof.agent.context.EventContent;
 import io.raceproof.agent.context.Task;
 import io.raceproof.agent.context.Tracer;
-import io.raceproof.agent.redact.Redactor;
 import io.raceproof.agent.util.WeakIdentityMap;
 import io.raceproof.payload.DisplayText;
 import io.raceproof.protocol.batch.Gap;
@@ -18,6 +17,8 @@ import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.Site;
+import io.raceproof.redaction.Redactor;
+import io.raceproof.redaction.redis.RedisRedaction;
 import io.raceproof.stores.redis.model.CommandTable;
 import io.raceproof.stores.redis.model.KeyEffect;
 import io.raceproof.stores.redis.model.PreImageValues;
@@ -106,7 +107,9 @@ final class CommandCall implements RedisCall, ContentSource {
             site,
             requestBytes,
             () ->
-                hashKeys(endpoint, new RedisRedaction(task.getRedactor()).redactRequest(request)));
+                hashKeys(
+                    endpoint,
+                    ScriptCache.createRedaction(task.getRedactor()).redactRequest(request)));
     if (step == null) {
       return null;
     }
@@ -229,7 +232,7 @@ final class CommandCall implements RedisCall, ContentSource {
       endpoint.getServer().awaitProbe();
       store = endpoint.getStore();
     }
-    RedisRedaction redaction = new RedisRedaction(redactor);
+    RedisRedaction redaction = ScriptCache.createRedaction(redactor);
     RedisRequest redactedRequest = redaction.redactRequest(request);
     RedisValue redactedReply = reply == null ? null : redaction.redactReply(redactedRequest, reply);
     List<KeyEffect> effects = findEffects(redactedRequest, redactedReply);

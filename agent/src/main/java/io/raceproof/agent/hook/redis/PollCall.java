@@ -3,10 +3,10 @@ package io.raceproof.agent.hook.redis;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.context.Command;
 import io.raceproof.agent.context.Tracer;
-import io.raceproof.agent.redact.Redactor;
 import io.raceproof.payload.DisplayText;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.KeyPattern;
+import io.raceproof.redaction.Redactor;
 import io.raceproof.stores.redis.model.KeyType;
 import io.raceproof.stores.redis.model.RedisDelivery;
 import io.raceproof.stores.redis.model.RedisPoll;
@@ -34,7 +34,9 @@ final class PollCall implements RedisCall {
 
   PollCall(RedisEndpoint endpoint, RedisPoll poll) {
     this.endpoint = endpoint;
-    this.poll = RedisPoll.of(new RedisRedaction().redactCommand(poll.command()));
+    this.poll =
+        RedisPoll.of(
+            ScriptCache.createRedaction(AgentRuntime.getRedactor()).redactCommand(poll.command()));
   }
 
   /**
@@ -65,7 +67,7 @@ final class PollCall implements RedisCall {
       startDelivery(
           call.endpoint,
           new RedisDelivery(
-              call.poll, new RedisRedaction(redactor).redactValue(reply), call.jobName),
+              call.poll, ScriptCache.createRedaction(redactor).redactValue(reply), call.jobName),
           redactor);
     }
   }

@@ -6,11 +6,12 @@ import io.raceproof.agent.context.QueuedOperations;
 import io.raceproof.agent.context.Task;
 import io.raceproof.agent.context.Tracer;
 import io.raceproof.agent.hook.unsupported.UnhookedUse;
-import io.raceproof.agent.redact.Redactor;
 import io.raceproof.protocol.batch.Gap;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Site;
 import io.raceproof.protocol.gate.ReplayEnvironment;
+import io.raceproof.redaction.Redactor;
+import io.raceproof.redaction.redis.RedisRedaction;
 import io.raceproof.stores.redis.model.CommandTable;
 import io.raceproof.stores.redis.model.RedisCommand;
 import io.raceproof.stores.redis.model.RedisDelivery;
@@ -349,7 +350,7 @@ public final class RedisSession {
       return true;
     }
     Redactor redactor = AgentRuntime.getProcessRedactor().createForEntry();
-    RedisRedaction redaction = new RedisRedaction(redactor);
+    RedisRedaction redaction = ScriptCache.createRedaction(redactor);
     PollCall.startDelivery(
         source,
         RedisDelivery.ofPush(

@@ -2,6 +2,9 @@ package io.raceproof.agent.hook.redis;
 
 import io.raceproof.agent.memory.AgentMemory;
 import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.redaction.Redactor;
+import io.raceproof.redaction.redis.RedisRedaction;
+import io.raceproof.redaction.redis.ScriptNames;
 import io.raceproof.stores.redis.model.RedisCommand;
 import io.raceproof.stores.redis.model.RedisRequest;
 import io.raceproof.stores.redis.model.RedisScripts;
@@ -48,9 +51,9 @@ final class ScriptCache {
     }
   }
 
-  /** Returns the names in the script that {@code command} runs, if its body is known. */
-  static ScriptNames findNames(RedisCommand command) {
-    return findScript(command).names();
+  /** Returns a redaction that knows the names in the cached scripts. */
+  static RedisRedaction createRedaction(Redactor redactor) {
+    return new RedisRedaction(redactor, command -> findScript(command).names());
   }
 
   /** Returns the undeclared keys of the script that {@code command} runs, if its body is known. */

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.context.Backend;
-import io.raceproof.agent.redact.Redactor;
 import io.raceproof.agent.site.SiteCapture;
 import io.raceproof.agent.weave.HostException;
 import io.raceproof.emitter.DeferredEvent;
 import io.raceproof.protocol.clock.HybridClock;
 import io.raceproof.protocol.event.Origin;
+import io.raceproof.redaction.Redactor;
 import java.sql.SQLException;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;

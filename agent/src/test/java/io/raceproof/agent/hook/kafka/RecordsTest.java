@@ -3,8 +3,8 @@ package io.raceproof.agent.hook.kafka;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.raceproof.agent.redact.Redactor;
 import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.redaction.Redactor;
 import io.raceproof.stores.kafka.model.KafkaRecord;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;

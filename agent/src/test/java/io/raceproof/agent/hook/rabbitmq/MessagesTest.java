@@ -3,8 +3,8 @@ package io.raceproof.agent.hook.rabbitmq;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.rabbitmq.client.AMQP;
-import io.raceproof.agent.redact.Redactor;
 import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.redaction.Redactor;
 import io.raceproof.stores.rabbitmq.model.RabbitMessage;
 import java.io.IOException;
 import java.util.List;

@@ -2,8 +2,9 @@ package io.raceproof.agent.hook.redis;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.raceproof.agent.redact.Redactor;
 import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.redaction.Redactor;
+import io.raceproof.redaction.redis.RedisRedaction;
 import io.raceproof.stores.redis.model.RedisCommand;
 import io.raceproof.stores.redis.model.RedisRequest;
 import io.raceproof.stores.redis.model.RedisScripts;
@@ -174,7 +175,7 @@ class KeyNamesTest {
   }
 
   private static RedisRedaction createRedaction() {
-    return new RedisRedaction(Redactor.createObserved(List.of(), secret -> {}));
+    return ScriptCache.createRedaction(Redactor.createObserved(List.of(), secret -> {}));
   }
 
   /** Uses a redactor that has seen no value. */

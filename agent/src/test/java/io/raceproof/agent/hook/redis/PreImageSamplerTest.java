@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.context.Backend;
-import io.raceproof.agent.redact.Redactor;
 import io.raceproof.agent.site.SiteCapture;
 import io.raceproof.emitter.DeferredEvent;
 import io.raceproof.protocol.clock.HybridClock;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.event.Site;
+import io.raceproof.redaction.Redactor;
 import io.raceproof.stores.redis.model.RedisCommand;
 import io.raceproof.stores.redis.model.RedisValue;
 import java.net.InetSocketAddress;

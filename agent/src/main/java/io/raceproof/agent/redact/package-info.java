@@ -1,2 +1,0 @@
-/** Replaces secrets and personal data before they leave the service. */
-package io.raceproof.agent.redact;

@@ -1,0 +1,42 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0"
+         xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.raceproof</groupId>
+    <artifactId>raceproof-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>raceproof-redaction</artifactId>
+  <description>Replaces secrets and personal data, in services and in sandboxes' output.</description>
+
+  <properties>
+    <string.concat>inline</string.concat>
+  </properties>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.raceproof</groupId>
+      <artifactId>raceproof-stores-redis</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.raceproof</groupId>
+      <artifactId>raceproof-stores-sql</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.grpc</groupId>
+      <artifactId>grpc-protobuf</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.redisson</groupId>
+      <artifactId>redisson</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.raceproof</groupId>
+      <artifactId>raceproof-test-support</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,307 @@
+package io.raceproof.redaction;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.raceproof.payload.format.Ascii;
+import io.raceproof.payload.format.Edits;
+import io.raceproof.payload.format.PercentEncoding;
+import io.raceproof.payload.token.Shapes;
+import io.raceproof.payload.token.Tokenizer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The secrets and personal data that one entry has received or issued so far, with their tokens. A
+ * service stores and looks up a session id or phone number, so keys and unnamed values need its
+ * token too. The shorter a secret is, the more exactly it must be delimited there. Thread-safe.
+ */
+public final class EntryCredentials {
+  /** A shorter number could equal an unrelated amount or id by chance. */
+  static final int MIN_UNIQUE_LENGTH = 9;
+
+  private static final int MIN_LENGTH = SecretFilter.PREFIX_LENGTH;
+  private static final int MIN_WORD_LENGTH = 6;
+  private static final int MIN_UNIQUE_WORD_LENGTH = 12;
+  private static final int MAX_LENGTH = 1024;
+  private static final int MAX_BYTES_PER_SOURCE = 4096;
+  private static final int OVERHEAD_BYTES = 96;
+  private static final String HEADER_SEPARATORS = " ;,=\"&:\\";
+
+  /** An instance without capacity. */
+  static final EntryCredentials NONE = new EntryCredentials("");
+
+  static {
+    Arrays.fill(NONE.bytesBySource, MAX_BYTES_PER_SOURCE);
+  }
+
+  private final String path;
+
+  /** Derives the tokens of the secrets in {@code overflow}. */
+  private final @Nullable Tokenizer tokenizer;
+
+  private volatile @Nullable OverflowFilter overflow;
+
+  private volatile List<Credential> credentials = List.of();
+
+  private volatile SecretFilter filter = SecretFilter.EMPTY;
+
+  private final int[] bytesBySource = new int[Source.COUNT];
+
+  /** Where a credential was found. Each has its own capacity, so that none displaces another. */
+  public enum Source {
+    REQUEST_HEADER(0),
+    RESPONSE_HEADER(1),
+    /** A long secret under a name, which the entry may have generated from its random values. */
+    FIELD(2),
+    /** Any other value under a sensitive name. */
+    DATA(3),
+    SHAPE(4);
+
+    private static final int COUNT = 5;
+
+    private final int index;
+
+    Source(int index) {
+      this.index = index;
+    }
+  }
+
+  /** {@code secret} and {@code token} have equal lengths, and one character for each byte. */
+  record Credential(String secret, String token, Source source) {}
+
+  /**
+   * A header's value that {@code path} contains is an id, which other requests record unchanged.
+   */
+  EntryCredentials(String path, @Nullable Tokenizer tokenizer) {
+    this.tokenizer = tokenizer;
+    this.path = path;
+  }
+
+  /** Creates an instance that forgets what exceeds its capacity. */
+  EntryCredentials(String path) {
+    this(path, null);
+  }
+
+  /** Adds the long parts of a header's {@code value} that differ in its redacted form. */
+  public void addHeader(String value, String redactedValue, Source source) {
+    byte[] text = value.getBytes(ISO_8859_1);
+    for (int start = 0; start < text.length && text.length == redactedValue.length(); ) {
+      int end = Ascii.findAny(text, start, text.length, HEADER_SEPARATORS);
+      if (end - start >= Sensitivity.MIN_TOKEN_LENGTH
+          && !value.regionMatches(start, redactedValue, start, end - start)
+          && !path.contains(value.substring(start, end))) {
+        addValue(
+            text, start, end, redactedValue.substring(start, end).getBytes(ISO_8859_1), source);
+      }
+      start = end + 1;
+    }
+  }
+
+  void addValue(byte[] text, int start, int end, byte[] token, Source source) {
+    int length = end - start;
+    // Three digits equal some quantity too often.
+    if (length == token.length
+        && length >= (Ascii.isDigit(text[start]) ? MIN_LENGTH + 1 : MIN_LENGTH)
+        && length <= MAX_LENGTH
+        && (tokenizer != null || hasCapacity(source))
+        && JsonWebTokens.matchToken(text, start, end) != end) {
+      addWithOtherForms(
+          new Credential(
+              new String(text, start, length, ISO_8859_1), new String(token, ISO_8859_1), source));
+    }
+  }
+
+  /** Also adds the forms to which services decode or normalize the secret. */
+  void addWithOtherForms(Credential credential) {
+    addCredential(credential);
+    byte[] secret = credential.secret.getBytes(ISO_8859_1);
+    byte[] token = credential.token.getBytes(ISO_8859_1);
+    int length = secret.length;
+    if (CredentialHeaders.decodeSessionId(credential.secret) != null) {
+      addForm(Base64.getDecoder().decode(secret), Base64.getDecoder().decode(token), credential);
+    } else if (PercentEncoding.hasEscape(secret, 0, length)) {
+      addForm(
+          PercentEncoding.decodeText(secret, 0, length, false),
+          PercentEncoding.decodeText(token, 0, length, false),
+          credential);
+    } else if (Shapes.countDigits(secret, 0, length) >= MIN_UNIQUE_LENGTH) {
+      addForm(
+          Shapes.removePunctuation(secret, 0, length),
+          Shapes.removePunctuation(token, 0, length),
+          credential);
+    }
+  }
+
+  private void addForm(byte[] secret, byte[] token, Credential original) {
+    if (secret.length == token.length && secret.length >= MIN_UNIQUE_LENGTH) {
+      addCredential(
+          new Credential(
+              new String(secret, ISO_8859_1), new String(token, ISO_8859_1), original.source));
+    }
+  }
+
+  private synchronized boolean hasCapacity(Source source) {
+    return bytesBySource[source.index] < MAX_BYTES_PER_SOURCE;
+  }
+
+  private synchronized void addCredential(Credential added) {
+    for (Credential credential : credentials) {
+      if (credential.secret.equals(added.secret)) {
+        return;
+      }
+    }
+    if (!hasCapacity(added.source)) {
+      addOverflow(added);
+      return;
+    }
+    bytesBySource[added.source.index] += OVERHEAD_BYTES + 2 * added.secret.length();
+    List<Credential> extended = new ArrayList<>(credentials);
+    extended.add(added);
+    credentials = extended;
+    filter = filter.withSecret(added.secret.getBytes(ISO_8859_1));
+  }
+
+  private void addOverflow(Credential added) {
+    if (tokenizer == null) {
+      return;
+    }
+    OverflowFilter current = overflow;
+    if (current == null) {
+      current = new OverflowFilter();
+      bytesBySource[added.source.index] += OverflowFilter.SIZE_BYTES;
+      overflow = current;
+    }
+    byte[] secret = added.secret.getBytes(ISO_8859_1);
+    current.addSecret(secret);
+    filter = filter.withSecret(secret);
+  }
+
+  /** Returns the end of the secret in {@code overflow} that starts at {@code index}, or -1. */
+  private int matchOverflow(byte[] text, int index, int end) {
+    OverflowFilter current = overflow;
+    return current == null ? -1 : current.matchSecret(text, index, end);
+  }
+
+  SecretFilter getFilter() {
+    return filter;
+  }
+
+  List<Credential> getCredentials() {
+    return credentials;
+  }
+
+  public synchronized int estimateBytes() {
+    int total = 0;
+    for (int byteCount : bytesBySource) {
+      total += byteCount;
+    }
+    return total;
+  }
+
+  /**
+   * Whether a secret may have been found after the entry's start, so that earlier events hold it.
+   */
+  public synchronized boolean hasLateCredentials() {
+    return estimateBytes() > bytesBySource[Source.REQUEST_HEADER.index];
+  }
+
+  /** Whether the entry may have computed a secret from its random values. */
+  synchronized boolean hasIssuableCredentials() {
+    return bytesBySource[Source.RESPONSE_HEADER.index] + bytesBySource[Source.FIELD.index] > 0;
+  }
+
+  boolean mayOccurIn(byte[] text, int start, int end) {
+    return filter.findCandidate(text, start, end, end) < end;
+  }
+
+  /** Returns the token of the secret that is the whole range. */
+  byte @Nullable [] findToken(byte[] text, int start, int end) {
+    if (filter.mayStartAt(text, start, end)) {
+      for (Credential credential : credentials) {
+        if (credential.secret.length() == end - start
+            && Ascii.hasPrefix(text, start, end, credential.secret)) {
+          return credential.token.getBytes(ISO_8859_1);
+        }
+      }
+      if (tokenizer != null && matchOverflow(text, start, end) == end) {
+        return tokenizer.createToken(text, start, end);
+      }
+    }
+    return null;
+  }
+
+  /** Returns the token of the longest secret that occurs at {@code index} of the range. */
+  byte @Nullable [] matchToken(byte[] text, int start, int index, int end) {
+    return filter.mayStartAt(text, index, end) ? matchLongestSecret(text, start, index, end) : null;
+  }
+
+  private byte @Nullable [] matchLongestSecret(byte[] text, int start, int index, int end) {
+    String token = "";
+    for (Credential credential : credentials) {
+      int matchEnd = index + credential.secret.length();
+      if (credential.token.length() > token.length()
+          && Ascii.hasPrefix(text, index, end, credential.secret)
+          && isDelimited(
+              credential.secret,
+              index > start ? text[index - 1] : 0,
+              matchEnd < end ? text[matchEnd] : 0)) {
+        token = credential.token;
+      }
+    }
+    int previous = index > start ? text[index - 1] : 0;
+    int overflowEnd = Ascii.isAlphanumeric(previous) ? -1 : matchOverflow(text, index, end);
+    if (tokenizer != null
+        && overflowEnd - index > token.length()
+        && isDelimited(
+            new String(text, index, overflowEnd - index, ISO_8859_1),
+            previous,
+            overflowEnd < end ? text[overflowEnd] : 0)) {
+      return tokenizer.createToken(text, index, overflowEnd);
+    }
+    return token.isEmpty() ? null : token.getBytes(ISO_8859_1);
+  }
+
+  private static boolean isDelimited(String secret, int previous, int next) {
+    boolean address = secret.indexOf('@') > 0;
+    if (secret.length() >= Sensitivity.MIN_TOKEN_LENGTH && !address) {
+      return true;
+    } else if (Ascii.isAlphanumeric(previous) || Ascii.isAlphanumeric(next)) {
+      return false;
+    }
+    if (!secret.chars().allMatch(Ascii::isLetter)) {
+      return secret.length() >= MIN_WORD_LENGTH;
+    }
+    // A plain word may also be a key's prefix or a column, so it counts only where data stands.
+    boolean properName =
+        Ascii.isUpperCase(secret.charAt(0)) && !Ascii.isUpperCase(secret.charAt(1));
+    boolean quoted = (previous == '[' && next == ']') || (previous == '\'' && next == '\'');
+    boolean segment = previous == ':' || previous == '/' || previous == '=';
+    return secret.length() >= MIN_UNIQUE_WORD_LENGTH
+        || (properName && (previous == ' ' || next == ' ' || segment || quoted))
+        || (secret.length() >= MIN_WORD_LENGTH && (segment || quoted));
+  }
+
+  /**
+   * Replaces secrets in content that is already redacted, and keeps its length. A short secret
+   * could equal a token, a length or an amount there, so it stays.
+   */
+  byte[] replaceOccurrences(byte[] content) {
+    Edits edits = new Edits(content, 0, content.length);
+    for (int index = 0; index < content.length; index++) {
+      byte[] token = matchToken(content, 0, index, content.length);
+      if (token == null && filter.mayStartAt(content, index, content.length)) {
+        int wordEnd = EncodedWords.matchWholeValue(content, index);
+        token = wordEnd < 0 ? null : findToken(content, index, wordEnd);
+      }
+      if (token != null && token.length >= MIN_WORD_LENGTH) {
+        edits.replaceRange(index, index + token.length, token);
+        index += token.length - 1;
+      }
+    }
+    byte[] replaced = edits.buildResult();
+    return replaced == null ? content : replaced;
+  }
+}

@@ -1,0 +1,93 @@
+package io.raceproof.redaction;
+
+import io.raceproof.payload.format.Ascii;
+import io.raceproof.payload.format.ByteTable;
+import io.raceproof.payload.format.HexadecimalFormat;
+import io.raceproof.payload.token.CardNumbers;
+import io.raceproof.payload.token.Shapes;
+
+/** Recognizes the values that are no document and hold no shape, as most values are. */
+final class InertValues {
+  /** Every numeric shape but a British insurance number has this many digits. */
+  private static final int MIN_NUMBER_DIGIT_COUNT = 9;
+
+  /** A provider's key in lower case has at least this length. */
+  private static final int MIN_KEY_LENGTH = 20;
+
+  private static final int DIGIT = 1;
+  private static final int CAPITAL = DIGIT << 1;
+  private static final int NON_HEXADECIMAL = 4;
+
+  /** A character of some format's syntax. */
+  private static final int SYNTAX = 8;
+
+  private static final byte[] CLASSES = ByteTable.createTable(InertValues::classifyCharacter);
+
+  private InertValues() {}
+
+  private static int classifyCharacter(int character) {
+    if (character < ' ' || "@%=:/<>{[\"".indexOf(character) >= 0) {
+      return SYNTAX;
+    } else if (Ascii.isDigit(character)) {
+      return DIGIT;
+    } else if (Ascii.isUpperCase(character)) {
+      return CAPITAL | NON_HEXADECIMAL;
+    }
+    return character >= 'a' && character <= 'f' ? 0 : NON_HEXADECIMAL;
+  }
+
+  static boolean isInert(byte[] text, int start, int end) {
+    int seenClasses = 0;
+    int capitalAfterDigit = 0;
+    int digitCount = 0;
+    for (int index = start; index < end; index++) {
+      int classes = CLASSES[text[index] & 0xff];
+      if (classes == SYNTAX) {
+        return Shapes.isDate(text, start, end);
+      }
+      capitalAfterDigit |= seenClasses & (classes >> 1);
+      seenClasses |= classes;
+      digitCount += classes & DIGIT;
+    }
+    if (digitCount >= MIN_NUMBER_DIGIT_COUNT) {
+      return (seenClasses & NON_HEXADECIMAL) == 0
+          ? (isHexadecimalId(text, start, end, digitCount)
+              && !HexadecimalFormat.isWrappedDocument(text, start, end))
+          : (Shapes.matchUuid(text, start, end) == end || Shapes.isDate(text, start, end));
+    } else if ((capitalAfterDigit & DIGIT) != 0
+        && digitCount >= TextRedaction.MIN_SHAPE_DIGIT_COUNT) {
+      return false;
+    }
+    return end - start < TextRedaction.MIN_BASE64_LENGTH || !hasLongWord(text, start, end);
+  }
+
+  /** Only a card number or an IBAN can consist of lower-case hexadecimal digits. */
+  private static boolean isHexadecimalId(byte[] text, int start, int end, int digitCount) {
+    return (digitCount < CardNumbers.MIN_DIGIT_COUNT || !hasLongNumber(text, start, end))
+        && Shapes.matchIban(text, start, end) < 0;
+  }
+
+  private static boolean hasLongNumber(byte[] text, int start, int end) {
+    int runLength = 0;
+    for (int index = start; index < end && runLength < CardNumbers.MIN_DIGIT_COUNT; index++) {
+      runLength = (runLength + 1) & -(CLASSES[text[index] & 0xff] & DIGIT);
+    }
+    return runLength == CardNumbers.MIN_DIGIT_COUNT;
+  }
+
+  /** Whether a word may be a key, a token after "Bearer ", or Base64, which has capital letters. */
+  private static boolean hasLongWord(byte[] text, int start, int end) {
+    int wordStart = start;
+    int maxLength = MIN_KEY_LENGTH;
+    for (int index = start; index < end; index++) {
+      maxLength = Ascii.isUpperCase(text[index]) ? TextRedaction.MIN_BASE64_LENGTH : maxLength;
+      if (text[index] == ' ') {
+        wordStart = index + 1;
+        maxLength = Sensitivity.MIN_TOKEN_LENGTH;
+      } else if (index + 1 - wordStart >= maxLength) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

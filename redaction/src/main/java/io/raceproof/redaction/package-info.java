@@ -1,0 +1,2 @@
+/** Replaces secrets and personal data before they leave the service. */
+package io.raceproof.redaction;

@@ -1,0 +1,2 @@
+/** Redacts SQL statements and results by the names of their columns. */
+package io.raceproof.redaction.sql;
