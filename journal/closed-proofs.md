@@ -58,7 +58,7 @@ The first score of set 7 had two false reports, and each narrowed a proof. Neith
 | First statement | Counterexample | Narrowed to |
 |---|---|---|
 | Oversell: a number is a status code unless it is additive | `campaignoverrun`: `least(budget, spent + amount)` is not additive, so the spend was taken for a single-use mark | The request must store the same number or nothing from two other initial values. One nearby value was not enough: close to the limit, it is capped too |
-| Lost write: the cell decides an acceptance | `crawlerbucket`: a token bucket without a time to live has the same commands as stock that loses a decrement | A refusal with status 429 or 503 proves nothing, here or in an oversell. HTTP defines both as temporary |
+| Lost write: the cell decides an acceptance | `crawlerbucket`: a token bucket without a time to live has the same commands as stock that loses a decrement | A refusal with status 429 proves nothing, here or in an oversell. HTTP defines it as a limit on a rate. Status 503 was included at first, but services also send it for business refusals, as a quarter of the fleet does |
 
 The other option for the bucket was to require that the refused request would write something else. It was rejected unbuilt: a stock service's endpoint often writes nothing but the stock.
 A limiter that refuses with another status is still reported.

@@ -214,13 +214,13 @@ class ProofsTest {
   @CsvSource({
     "9, 1, 409, PROVEN",
     "9, 1, 429, ANOMALY",
-    "9, 1, 503, ANOMALY",
+    "9, 1, 503, PROVEN",
     "90, 5, 429, ANOMALY",
     "1, 1, 409, PROVEN",
     "1, 1, 429, ANOMALY",
     "7, 5, 429, ANOMALY"
   })
-  void provesNothingByARefusalThatAsksForALaterRetry(
+  void provesNothingByARefusalOfARate(
       long initial, long cost, int status, Judgments.State expected) {
     ModelScenario scenario =
         ModelScenario.createTwin("two withdrawals")

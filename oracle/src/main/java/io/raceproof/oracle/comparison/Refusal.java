@@ -67,10 +67,10 @@ public record Refusal(Comparison comparison, Observation serial, Observation bef
     return refusals;
   }
 
-  /** Whether the actor is refused because of load, as by a rate limiter. */
-  public boolean limitsLoad() {
-    return Messages.countLoadRefusals(serial.getBehavior(actor).steps())
-        > Messages.countLoadRefusals(comparison.getSoloBehavior(actor).steps());
+  /** Whether the actor is refused as exceeding a rate. */
+  public boolean limitsRate() {
+    return Messages.countRateRefusals(serial.getBehavior(actor).steps())
+        > Messages.countRateRefusals(comparison.getSoloBehavior(actor).steps());
   }
 
   /** Whether the client is told of the refusal. */

@@ -36,16 +36,13 @@ public final class Messages {
         : Optional.empty();
   }
 
-  /**
-   * Counts the responses with a status that HTTP defines as a temporary refusal because of load:
-   * 429 (RFC 6585) and 503 (RFC 9110).
-   */
-  public static long countLoadRefusals(List<RunStep> steps) {
+  /** Counts the responses with status 429, which RFC 6585 defines as a limit on a rate. */
+  public static long countRateRefusals(List<RunStep> steps) {
     return steps.stream()
         .map(RunStep::event)
         .filter(event -> event.kind() == EventKind.ENTRY)
         .flatMap(event -> decodeResponse(event).stream())
-        .filter(response -> response.status() == 429 || response.status() == 503)
+        .filter(response -> response.status() == 429)
         .count();
   }
 

@@ -61,9 +61,9 @@ record LostWrite(Comparison comparison, Violation violation) {
     }
     Optional<Contrast> decision = new Decisions(comparison).findDependentDecision(lost);
     if (decision.isPresent()) {
-      // A limit on load promises no exact count, whatever amounts it adds up.
+      // A limit on a rate promises no exact count, whatever amounts it adds up.
       return decision
-          .filter(contrast -> !contrast.limitsLoad())
+          .filter(contrast -> !contrast.limitsRate())
           .map(
               contrast ->
                   ProvenHarm.ofHigh(

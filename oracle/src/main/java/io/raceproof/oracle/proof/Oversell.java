@@ -31,7 +31,7 @@ record Oversell(Comparison comparison, Violation violation, DoubleWins wins) {
   Optional<ProvenHarm> findProof() {
     if (violation.kind().getHarm() == Harm.ORDER_VIOLATION
         || !acceptsRefusedClients()
-        || wins.refusals().stream().anyMatch(Refusal::limitsLoad)
+        || wins.refusals().stream().anyMatch(Refusal::limitsRate)
         || wins.isLimitedInTime()) {
       return Optional.empty();
     }

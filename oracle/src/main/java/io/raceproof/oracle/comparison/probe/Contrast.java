@@ -11,9 +11,9 @@ import java.util.List;
  * @param reader the probe's entry
  */
 public record Contrast(Site reader, Run first, Run second) {
-  /** Whether one of the runs refuses the probe because of load, as a rate limiter does. */
-  public boolean limitsLoad() {
-    return Messages.countLoadRefusals(first.steps()) != Messages.countLoadRefusals(second.steps());
+  /** Whether one of the runs refuses the probe as exceeding a rate. */
+  public boolean limitsRate() {
+    return Messages.countRateRefusals(first.steps()) != Messages.countRateRefusals(second.steps());
   }
 
   public List<Run> listRuns() {
