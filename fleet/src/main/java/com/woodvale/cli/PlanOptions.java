@@ -134,6 +134,12 @@ final class PlanOptions {
   @Nullable SqlLibrary sqlLibrary;
 
   @Option(
+      names = "--spring",
+      description =
+          "Run each process as a Spring Boot application with Spring Data JPA. Needs --sql and --depth, and makes hibernate the default library.")
+  boolean usesSpring;
+
+  @Option(
       names = "--rabbitmq",
       description = "Start RabbitMQ, and use it instead of Redis for every queue.")
   boolean usesRabbitMq;
@@ -146,6 +152,9 @@ final class PlanOptions {
           sqlEngine == null
               ? "--sql-library needs --sql"
               : "--sql runs only on loopback, but --hosts is " + hosts);
+    }
+    if (usesSpring && (sqlEngine == null || depth == null)) {
+      throw new IllegalArgumentException("--spring needs --sql and --depth");
     }
     if (usesRabbitMq && !hosts.equals(HostList.LOOPBACK)) {
       throw new IllegalArgumentException(
@@ -179,7 +188,12 @@ final class PlanOptions {
             twinCopyCount,
             hasHotRows,
             isPlain || isDemo,
-            sqlEngine == null ? null : new FleetSpec.Sql(sqlEngine, sqlLibrary),
+            sqlEngine == null
+                ? null
+                : new FleetSpec.Sql(
+                    sqlEngine,
+                    usesSpring && sqlLibrary == null ? SqlLibrary.HIBERNATE : sqlLibrary,
+                    usesSpring),
             depth == null ? null : FleetSpec.Depth.parse(depth));
     int firstPort =
         basePort != null

@@ -10,6 +10,8 @@ import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A build of the services. The system property {@code woodvale.jars} names the jars' directory. */
 public enum Build {
@@ -33,9 +35,11 @@ public enum Build {
    * Returns a jar with a digest of its own, which runs this build's classes. It is written only if
    * it is absent or older than this build.
    */
-  Path createOwnJarFile(String processName) {
+  Path createOwnJarFile(String processName, boolean withSpring) {
     Path sharedJar = getJarFile();
-    Path ownJar = sharedJar.resolveSibling("service-" + processName + fileSuffix + ".jar");
+    Path ownJar =
+        sharedJar.resolveSibling(
+            (withSpring ? "spring-" : "service-") + processName + fileSuffix + ".jar");
     if (ownJar.toFile().lastModified() >= sharedJar.toFile().lastModified()) {
       return ownJar;
     }
@@ -46,7 +50,7 @@ public enum Build {
       Attributes attributes = manifest.getMainAttributes();
       attributes.put(Attributes.Name.MANIFEST_VERSION, "1.0");
       attributes.put(Attributes.Name.MAIN_CLASS, mainClass);
-      attributes.put(Attributes.Name.CLASS_PATH, sharedJar.getFileName().toString());
+      attributes.put(Attributes.Name.CLASS_PATH, formatClassPath(sharedJar, withSpring));
       String classFile = mainClass.replace('.', '/') + ".class";
       Path temporary = Files.createTempFile(sharedJar.getParent(), processName, ".tmp");
       try (JarOutputStream output =
@@ -58,6 +62,15 @@ public enum Build {
       return Files.move(temporary, ownJar, StandardCopyOption.ATOMIC_MOVE);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write " + ownJar, e);
+    }
+  }
+
+  private static String formatClassPath(Path sharedJar, boolean withSpring) throws IOException {
+    try (Stream<Path> libraries =
+        withSpring ? Files.list(sharedJar.resolveSibling("spring")).sorted() : Stream.empty()) {
+      return Stream.concat(Stream.of(sharedJar), libraries)
+          .map(file -> sharedJar.resolveSibling("").relativize(file).toString())
+          .collect(Collectors.joining(" "));
     }
   }
 }

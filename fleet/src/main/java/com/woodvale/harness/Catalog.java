@@ -70,7 +70,8 @@ record Catalog(
     Path jarFile =
         topology.spec().selection().depth() == null
             ? build.getJarFile()
-            : build.createOwnJarFile(topology.getProcessName(processIndex));
+            : build.createOwnJarFile(
+                topology.getProcessName(processIndex), topology.spec().selection().usesSpring());
     return new Service(
         buildJavaCommand("-jar", jarFile.toString()),
         environment,

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Starts the fleet's database server on loopback, and creates its tables. */
 final class DatabaseServer {
@@ -50,11 +51,20 @@ final class DatabaseServer {
   private DatabaseServer() {}
 
   static List<String> listSchemaStatements(Topology topology, SqlEngine engine) {
-    return FlowGenerator.generateFlows(topology).stream()
-        .filter(flow -> flow.sql() != null)
-        .flatMap(
-            flow ->
-                listFlowStatements(flow, engine).stream().map(flow.getSqlNames()::rewriteStatement))
+    Stream<String> springTables =
+        topology.spec().selection().usesSpring()
+            ? Stream.of(
+                "CREATE TABLE disabled_route (path VARCHAR(200) PRIMARY KEY)",
+                "CREATE TABLE served_request (id SERIAL PRIMARY KEY, path VARCHAR(200), served_at TIMESTAMP)")
+            : Stream.empty();
+    return Stream.concat(
+            springTables,
+            FlowGenerator.generateFlows(topology).stream()
+                .filter(flow -> flow.sql() != null)
+                .flatMap(
+                    flow ->
+                        listFlowStatements(flow, engine).stream()
+                            .map(flow.getSqlNames()::rewriteStatement)))
         .toList();
   }
 

@@ -1,6 +1,5 @@
 package com.woodvale.host;
 
-import com.sun.net.httpserver.HttpExchange;
 import com.woodvale.plan.FleetSpec;
 import com.woodvale.plan.Flow;
 import com.woodvale.plan.FlowGenerator;
@@ -10,6 +9,8 @@ import com.woodvale.platform.Role;
 import com.woodvale.platform.ServiceClient;
 import com.woodvale.platform.Shop;
 import com.woodvale.scenario.Variant;
+import com.woodvale.spring.SpringHost;
+import com.woodvale.sql.SqlDatabase;
 import com.woodvale.store.ClientLibrary;
 import com.woodvale.store.Redis;
 import com.woodvale.util.Document;
@@ -49,11 +50,26 @@ final class ServiceHost {
         new ServiceHost(
             topology,
             Integer.parseInt(HostEnvironment.readVariable(HostEnvironment.PROCESS_INDEX)));
-    for (Flow flow : FlowGenerator.generateFlows(topology)) {
-      host.installFlow(flow, build.apply(flow.variant()));
+    FleetSpec.Sql sql = topology.spec().selection().sql();
+    if (sql != null && sql.spring()) {
+      SpringHost.startApplication(
+          HostEnvironment.readBindAddress(),
+          SqlDatabase.getDatabase(sql.engine(), topology.getDatabaseAddress()),
+          () -> host.installFlows(build));
+    } else {
+      Http.Router router = host.installFlows(build);
+      Http.startServer(
+          HostEnvironment.readBindAddress(),
+          (exchange, body) -> router.routeRequest(exchange.getRequestURI().getPath(), body));
     }
-    host.routes.put(ServiceMain.WARM_UP_PATH, request -> host.warmUpClients());
-    Http.startServer(HostEnvironment.readBindAddress(), host::routeRequest);
+  }
+
+  private Http.Router installFlows(Function<Variant, List<Component>> build) {
+    for (Flow flow : FlowGenerator.generateFlows(topology)) {
+      installFlow(flow, build.apply(flow.variant()));
+    }
+    routes.put(ServiceMain.WARM_UP_PATH, request -> warmUpClients());
+    return this::routeRequest;
   }
 
   /** A client's first connection takes seconds, which a chain of cold services would add up. */
@@ -65,10 +81,10 @@ final class ServiceHost {
     return new Http.Response(200, Document.EMPTY);
   }
 
-  private Http.Response routeRequest(HttpExchange exchange, Document request) {
-    Function<Document, Http.Response> route = routes.get(exchange.getRequestURI().getPath());
+  private Http.Response routeRequest(String path, Document request) {
+    Function<Document, Http.Response> route = routes.get(path);
     return route == null
-        ? new Http.Response(404, Document.refuse("no route for " + exchange.getRequestURI()))
+        ? new Http.Response(404, Document.refuse("no route for " + path))
         : route.apply(request);
   }
 

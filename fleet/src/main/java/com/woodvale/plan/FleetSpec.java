@@ -109,6 +109,10 @@ public record FleetSpec(
       }
     }
 
+    public boolean usesSpring() {
+      return sql != null && sql.spring();
+    }
+
     static List<Variant> listVariants(@Nullable Sql sql) {
       return sql == null ? Variants.ALL : Variants.SQL;
     }
@@ -157,6 +161,11 @@ public record FleetSpec(
     }
   }
 
-  /** A null {@code library} varies with the flow. */
-  public record Sql(SqlEngine engine, @Nullable SqlLibrary library) {}
+  /**
+   * How the flows use the database.
+   *
+   * @param library null if it varies with the flow
+   * @param spring whether each process is a Spring Boot application with JPA repositories
+   */
+  public record Sql(SqlEngine engine, @Nullable SqlLibrary library, boolean spring) {}
 }

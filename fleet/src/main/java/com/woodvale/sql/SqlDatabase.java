@@ -5,6 +5,7 @@ import com.zaxxer.hikari.HikariConfig;
 import com.zaxxer.hikari.HikariDataSource;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import javax.sql.DataSource;
 import org.hibernate.SessionFactory;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,15 @@ public final class SqlDatabase {
 
   public static SqlDatabase getDatabase(SqlEngine engine, Address address) {
     return DATABASES.computeIfAbsent(address, unused -> new SqlDatabase(engine, address));
+  }
+
+  public DataSource getPool() {
+    return pool;
+  }
+
+  /** Makes later Hibernate repositories use {@code factory}, which must use this pool. */
+  public synchronized void setSessionFactory(SessionFactory factory) {
+    sessionFactory = factory;
   }
 
   public synchronized Repository createRepository(SqlLibrary library, SqlNames names) {

@@ -43,6 +43,11 @@ public final class Http {
     Response respond(HttpExchange exchange, Document body);
   }
 
+  /** Computes the response to a request for {@code path}. It may block. */
+  public interface Router {
+    Response routeRequest(String path, Document body);
+  }
+
   private Http() {}
 
   public static HttpRequest.Builder buildPost(URI uri, Document body) {

@@ -59,6 +59,23 @@ class FleetAuditIT {
   }
 
   @Test
+  void springServicesLoseAnUpdateOnlyWithoutALock() throws Exception {
+    assertThat(
+            runAudit(
+                "--spring",
+                "--sql=postgresql",
+                "--services=3",
+                "--depth=3",
+                "--rows=25",
+                "--checkout-rate=1"))
+        .filteredOn(flow -> flow.counts().harms() > 0)
+        .extracting(AuditedFlow::flow)
+        .containsExactly("row/read-committed");
+    assertThat(directory.resolve("data/logs").toFile().listFiles())
+        .anySatisfy(log -> assertThat(log).content().contains("Started ServiceMain"));
+  }
+
+  @Test
   void queuesOnRabbitMqReorderOnlyWithTwoConsumers() throws Exception {
     assertThat(runAudit("--rabbitmq", "--flows=parcel"))
         .filteredOn(flow -> flow.row() > 0 && flow.counts().harms() > 0)

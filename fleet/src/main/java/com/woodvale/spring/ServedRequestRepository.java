@@ -1,0 +1,5 @@
+package com.woodvale.spring;
+
+import org.springframework.data.jpa.repository.JpaRepository;
+
+interface ServedRequestRepository extends JpaRepository<ServedRequest, Long> {}
