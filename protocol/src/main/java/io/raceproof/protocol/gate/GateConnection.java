@@ -10,6 +10,8 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -33,9 +35,18 @@ public final class GateConnection {
   public record Reply(long requestId, Bytes content) {}
 
   public GateConnection(Socket socket) throws IOException {
+    this(socket.getInputStream(), socket.getOutputStream());
     socket.setTcpNoDelay(true);
-    input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
-    output = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
+  }
+
+  public GateConnection(InputStream input, OutputStream output) {
+    this.input = new DataInputStream(new BufferedInputStream(input));
+    this.output = new DataOutputStream(new BufferedOutputStream(output));
+  }
+
+  /** Whether the next frame has begun to arrive. */
+  public boolean hasInput() throws IOException {
+    return input.available() > 0;
   }
 
   /** Encodes a reply that is one number. */

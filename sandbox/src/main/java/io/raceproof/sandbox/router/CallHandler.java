@@ -3,11 +3,14 @@ package io.raceproof.sandbox.router;
 import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.protocol.http.RecordedResponse;
 import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
-/** Answers the HTTP requests that services send. Called on one thread for each connection. */
+/** Answers the HTTP requests that services send. Called on any thread, which it may block. */
 public interface CallHandler {
-  /** Blocks until the response is decided. An exception closes the caller's connection. */
-  RecordedResponse handleCall(Destination destination, RecordedRequest request) throws IOException;
+  /** An empty response or an exception closes the caller's connection. */
+  CompletableFuture<Optional<RecordedResponse>> handleCall(
+      Destination destination, RecordedRequest request) throws IOException;
 
   /** Notes a connection that was closed because its protocol is unknown. */
   default void handleUnknownProtocol(Destination destination) {}

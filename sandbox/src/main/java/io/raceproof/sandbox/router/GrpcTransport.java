@@ -84,7 +84,11 @@ final class GrpcTransport {
     Collections.addAll(reply.headers(), new HttpHeader(":status", "200"), CONTENT_TYPE);
     int failureCode = GrpcMapping.UNAVAILABLE;
     try {
-      RecordedResponse response = handler.handleCall(destination, decodeRequest(request));
+      RecordedResponse response =
+          handler
+              .handleCall(destination, decodeRequest(request))
+              .join()
+              .orElseThrow(() -> new IOException("the replay failed the call"));
       if (GrpcMapping.isGrpc(response.headers())) {
         encodeResponse(response, reply);
         return reply;

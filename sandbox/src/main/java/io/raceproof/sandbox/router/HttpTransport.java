@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import org.apache.hc.core5.http.ContentLengthStrategy;
 import org.apache.hc.core5.http.HttpException;
@@ -35,6 +36,7 @@ import org.apache.hc.core5.http.impl.io.DefaultHttpResponseParser;
 import org.apache.hc.core5.http.impl.io.IdentityInputStream;
 import org.apache.hc.core5.http.impl.io.SessionInputBufferImpl;
 import org.apache.hc.core5.http.io.SessionInputBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Blocking HTTP/1.1 with whole messages, on both sides of the router. Not thread-safe. */
 public final class HttpTransport {
@@ -54,7 +56,7 @@ public final class HttpTransport {
   private final InputStream input;
   private final OutputStream output;
 
-  private HttpTransport(InputStream input, OutputStream output) {
+  HttpTransport(InputStream input, OutputStream output) {
     this.input = input;
     this.output = output;
   }
@@ -69,15 +71,8 @@ public final class HttpTransport {
       }
       HttpTransport transport =
           new HttpTransport(socket.getInputStream(), socket.getOutputStream());
-      List<HttpHeader> headers = new ArrayList<>(request.headers());
-      if (HttpHeader.findValue(headers, "host").isEmpty()) {
-        headers.add(new HttpHeader("host", "localhost:" + server.getPort()));
-      }
-      transport.writeMessage(
-          request.method() + " " + request.uri() + " HTTP/1.1", headers, request.body().content());
+      transport.writeRequest(server, request);
       return transport.readResponse(request.method());
-    } catch (HttpException e) {
-      throw new IOException("malformed response from " + server, e);
     }
   }
 
@@ -86,45 +81,74 @@ public final class HttpTransport {
       InputStream input, OutputStream output, Destination destination, CallHandler handler)
       throws IOException {
     HttpTransport transport = new HttpTransport(input, output);
-    DefaultHttpRequestParser parser = new DefaultHttpRequestParser();
-    try {
-      for (HttpRequest head; (head = parser.parse(transport.buffer, input)) != null; ) {
-        if (head.containsHeader(HttpHeaders.EXPECT)) {
-          output.write("HTTP/1.1 100 Continue\r\n\r\n".getBytes(StandardCharsets.ISO_8859_1));
-        }
-        RecordedRequest request =
-            new RecordedRequest(
-                head.getMethod(),
-                head.getRequestUri(),
-                listHeaders(head),
-                transport.readBody(head));
-        RecordedResponse response = handler.handleCall(destination, request);
-        transport.writeMessage(
-            "HTTP/1.1 " + response.status() + " ",
-            response.headers(),
-            hasBody(request.method(), response.status()) ? response.body().content() : Bytes.EMPTY);
-        if (response.status() == ReplayEnvironment.TIMEOUT_STATUS) {
-          // The JDK's client abandons such a connection without closing it.
-          return;
-        }
+    for (RecordedRequest request; (request = transport.readRequest()) != null; ) {
+      if (!transport.writeResponse(request, handler.handleCall(destination, request).join())) {
+        return;
       }
-    } catch (HttpException e) {
-      throw new IOException("malformed request to " + destination, e);
     }
   }
 
-  private RecordedResponse readResponse(String method) throws IOException, HttpException {
-    HttpResponse head;
-    do {
-      head = new DefaultHttpResponseParser().parse(buffer, input);
+  boolean hasBufferedInput() {
+    return buffer.length() > 0;
+  }
+
+  /** Returns null if the client has closed the connection. */
+  @Nullable RecordedRequest readRequest() throws IOException {
+    try {
+      HttpRequest head = new DefaultHttpRequestParser().parse(buffer, input);
       if (head == null) {
-        throw new EOFException("the service closed the connection without a response");
+        return null;
       }
-    } while (head.getCode() < HttpStatus.SC_OK);
-    return new RecordedResponse(
-        head.getCode(),
-        listHeaders(head),
-        hasBody(method, head.getCode()) ? readBody(head) : HttpBody.of(Bytes.EMPTY));
+      if (head.containsHeader(HttpHeaders.EXPECT)) {
+        output.write("HTTP/1.1 100 Continue\r\n\r\n".getBytes(StandardCharsets.ISO_8859_1));
+      }
+      return new RecordedRequest(
+          head.getMethod(), head.getRequestUri(), listHeaders(head), readBody(head));
+    } catch (HttpException e) {
+      throw new IOException("malformed HTTP request", e);
+    }
+  }
+
+  /** Writes {@code outcome}, if present, and returns whether the connection may stay open. */
+  boolean writeResponse(RecordedRequest request, Optional<RecordedResponse> outcome)
+      throws IOException {
+    if (outcome.isEmpty()) {
+      return false;
+    }
+    RecordedResponse response = outcome.get();
+    writeMessage(
+        "HTTP/1.1 " + response.status() + " ",
+        response.headers(),
+        hasBody(request.method(), response.status()) ? response.body().content() : Bytes.EMPTY);
+    // After a timeout, the JDK's client abandons the connection without closing it.
+    return response.status() != ReplayEnvironment.TIMEOUT_STATUS;
+  }
+
+  void writeRequest(InetSocketAddress server, RecordedRequest request) throws IOException {
+    List<HttpHeader> headers = new ArrayList<>(request.headers());
+    if (HttpHeader.findValue(headers, "host").isEmpty()) {
+      headers.add(new HttpHeader("host", "localhost:" + server.getPort()));
+    }
+    writeMessage(
+        request.method() + " " + request.uri() + " HTTP/1.1", headers, request.body().content());
+  }
+
+  RecordedResponse readResponse(String method) throws IOException {
+    try {
+      HttpResponse head;
+      do {
+        head = new DefaultHttpResponseParser().parse(buffer, input);
+        if (head == null) {
+          throw new EOFException("the service closed the connection without a response");
+        }
+      } while (head.getCode() < HttpStatus.SC_OK);
+      return new RecordedResponse(
+          head.getCode(),
+          listHeaders(head),
+          hasBody(method, head.getCode()) ? readBody(head) : HttpBody.of(Bytes.EMPTY));
+    } catch (HttpException e) {
+      throw new IOException("malformed HTTP response", e);
+    }
   }
 
   private HttpBody readBody(HttpMessage head) throws IOException, HttpException {

@@ -14,6 +14,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.UnknownHostException;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
@@ -30,17 +31,23 @@ import org.jspecify.annotations.Nullable;
 public final class Router {
   private final StoreSet stores;
   private final CallHandler callHandler;
+  private final EventLoop loop;
   private final Executor threads;
   private final TlsTerminator tlsTerminator;
   private final Map<InetSocketAddress, StoreAddress> plaintextStores = new ConcurrentHashMap<>();
   private final NameTable names = new NameTable();
   private final Map<InetSocketAddress, Integer> loopbackPorts = new HashMap<>();
 
-  public Router(StoreSet stores, CallHandler callHandler, Executor threads, Path scratchDirectory) {
+  public Router(StoreSet stores, CallHandler callHandler, EventLoop loop, Path scratchDirectory) {
     this.stores = stores;
     this.callHandler = callHandler;
-    this.threads = threads;
+    this.loop = loop;
+    threads = loop.getThreads();
     tlsTerminator = new TlsTerminator(scratchDirectory);
+  }
+
+  public EventLoop getEventLoop() {
+    return loop;
   }
 
   public synchronized void addRoute(StoreRoute route) {
@@ -82,21 +89,34 @@ public final class Router {
     Integer loopbackPort = loopbackPorts.get(key);
     if (loopbackPort == null) {
       loopbackPort =
-          LoopbackServer.startServer(
-              threads,
-              socket ->
-                  serveConnection(
-                      socket, new Destination(address, port, names.listNames(address))));
+          loop.startServer(
+              channel ->
+                  acceptConnection(
+                      channel, new Destination(address, port, names.listNames(address))));
       loopbackPorts.put(key, loopbackPort);
     }
     return loopbackPort;
   }
 
-  private void serveConnection(Socket socket, Destination destination) throws IOException {
-    byte[] prefix = ProtocolDetector.readPrefix(socket, destination.port());
+  private void acceptConnection(SocketChannel channel, Destination destination) throws IOException {
+    byte[] prefix = ProtocolDetector.readPrefix(channel.socket(), destination.port());
+    if (!ProtocolDetector.isTlsHandshake(prefix)
+        && ProtocolDetector.detectProtocol(prefix) == Protocol.HTTP) {
+      new PlainHttp(loop, channel, prefix, destination, callHandler).serveRequest();
+      return;
+    }
+    try (Socket socket = channel.socket()) {
+      serveConnection(socket, prefix, destination);
+    }
+  }
+
+  /** Holds the calling thread until the connection ends. */
+  private void serveConnection(Socket socket, byte[] prefix, Destination destination)
+      throws IOException {
     if (ProtocolDetector.isTlsHandshake(prefix)) {
       try (Socket plaintext = tlsTerminator.acceptHandshake(socket, prefix, destination)) {
-        serveConnection(plaintext, destination);
+        serveConnection(
+            plaintext, ProtocolDetector.readPrefix(plaintext, destination.port()), destination);
       }
       return;
     }

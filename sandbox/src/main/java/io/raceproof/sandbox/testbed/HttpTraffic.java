@@ -14,14 +14,15 @@ import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.protocol.http.RecordedResponse;
 import io.raceproof.sandbox.router.CallHandler;
 import io.raceproof.sandbox.router.Destination;
-import io.raceproof.sandbox.router.HttpTransport;
+import io.raceproof.sandbox.router.EventLoop;
+import io.raceproof.sandbox.router.PlainHttp;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.Executor;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -30,29 +31,30 @@ final class HttpTraffic implements CallHandler {
   private static final int SERVICE_UNAVAILABLE = 503;
 
   private final Startup startup;
-  private final Executor threads;
+  private final EventLoop loop;
   private final Supplier<RunState> currentRun;
 
-  HttpTraffic(Startup startup, Executor threads, Supplier<RunState> currentRun) {
+  HttpTraffic(Startup startup, EventLoop loop, Supplier<RunState> currentRun) {
     this.startup = startup;
-    this.threads = threads;
+    this.loop = loop;
     this.currentRun = currentRun;
   }
 
   @Override
-  public RecordedResponse handleCall(Destination destination, RecordedRequest request)
-      throws IOException {
+  public CompletableFuture<Optional<RecordedResponse>> handleCall(
+      Destination destination, RecordedRequest request) throws IOException {
     RunState run = currentRun.get();
     CausalContext context =
         CausalContext.parseHeader(
             HttpHeader.findValue(request.headers(), CausalContext.HEADER_NAME).orElse(null));
     if (context != null && run.containsTrace(context.traceId())) {
       return run.obtainCall(new EventId(context.traceId(), context.label().path()))
-          .awaitResponse(request);
+          .receiveRequest(request);
     }
-    return startup
-        .answerCall(destination, request)
-        .orElseGet(() -> RoutedCall.createEmptyResponse(SERVICE_UNAVAILABLE));
+    return CompletableFuture.completedFuture(
+        startup
+            .answerCall(destination, request)
+            .or(() -> Optional.of(RoutedCall.createEmptyResponse(SERVICE_UNAVAILABLE))));
   }
 
   @Override
@@ -112,17 +114,16 @@ final class HttpTraffic implements CallHandler {
                         "listens on no port", "set `services." + process.getService() + ".port`"));
     RunState run = currentRun.get();
     run.openRequest(process);
-    threads.execute(
-        () -> {
-          try {
-            responseHandler.accept(Optional.of(HttpTransport.sendRequest(address, request)));
-          } catch (IOException e) {
-            SandboxLog.printLine(process.getService(), e);
-            responseHandler.accept(Optional.empty());
-          } finally {
-            run.closeRequest(process);
-          }
-        });
+    var unused =
+        PlainHttp.sendRequest(loop, address, request)
+            .whenComplete(
+                (response, failure) -> {
+                  if (failure != null) {
+                    SandboxLog.printLine(process.getService(), failure);
+                  }
+                  responseHandler.accept(Optional.ofNullable(response));
+                  run.closeRequest(process);
+                });
   }
 
   private static CausalContext createContext(Event entry) {

@@ -14,7 +14,8 @@ import io.raceproof.protocol.gate.ReplayEnvironment;
 import io.raceproof.protocol.http.RecordedResponse;
 import io.raceproof.protocol.run.Perturbation;
 import io.raceproof.protocol.witness.ReaderSource;
-import io.raceproof.sandbox.router.LoopbackServer;
+import io.raceproof.sandbox.quiescence.QuiescenceDetector;
+import io.raceproof.sandbox.router.EventLoop;
 import io.raceproof.sandbox.router.Router;
 import io.raceproof.sandbox.testbed.ServiceProcess.State;
 import io.raceproof.stores.api.StoreSet;
@@ -28,8 +29,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -39,6 +41,9 @@ import java.util.stream.Stream;
  */
 public final class LocalTestbed implements Testbed {
   private static final Duration STORE_CLOCK_SHIFT = Duration.ofSeconds(1);
+
+  /** Each step reads the state of every thread of the host, also of an idle one. */
+  private static final long IDLE_THREAD_SECONDS = 2;
 
   private final ServiceDirectory directory;
   private final WaitTable waits = new WaitTable();
@@ -63,17 +68,25 @@ public final class LocalTestbed implements Testbed {
 
     this.stores = stores;
     run = new RunState(List.of(), Perturbation.NONE, waits::allocateGateId, stores);
-    Executor threads = Executors.newCachedThreadPool(task -> new Thread(task, "sandbox-io"));
+    EventLoop loop =
+        new EventLoop(
+            new ThreadPoolExecutor(
+                0,
+                Integer.MAX_VALUE,
+                IDLE_THREAD_SECONDS,
+                TimeUnit.SECONDS,
+                new SynchronousQueue<>(),
+                task -> new Thread(task, "sandbox-io")));
+    QuiescenceDetector detector = new QuiescenceDetector();
     pool = new ProcessPool(settings);
     directory = new ServiceDirectory(settings.catalog());
     startupReplies = new StartupReplies(startupCalls);
     startup = new Startup(pool, waits, directory, startupReplies);
-    traffic = new HttpTraffic(startup, threads, () -> run);
-    router = new Router(stores, traffic, threads, Path.of(settings.scratchDirectory()));
-    stepper = new Stepper(pool, waits, () -> run);
+    traffic = new HttpTraffic(startup, loop, () -> run);
+    router = new Router(stores, traffic, loop, Path.of(settings.scratchDirectory()));
+    stepper = new Stepper(detector, pool, waits, () -> run);
     pool.setGatePort(
-        LoopbackServer.startServer(
-            threads, new AgentListener(pool, waits, startup, router, () -> run)));
+        loop.startServer(new AgentListener(detector, pool, waits, startup, router, () -> run)));
   }
 
   public Router getRouter() {

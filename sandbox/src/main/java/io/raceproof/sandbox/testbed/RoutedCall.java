@@ -8,7 +8,6 @@ import io.raceproof.protocol.gate.ReplayEnvironment;
 import io.raceproof.protocol.http.HttpBody;
 import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.protocol.http.RecordedResponse;
-import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -40,11 +39,11 @@ final class RoutedCall {
     startEvent = event;
   }
 
-  /** Holds the caller's connection until the call has an outcome. */
-  RecordedResponse awaitResponse(RecordedRequest sentRequest) throws IOException {
+  /** Notes the request that the router has received, and returns the call's outcome. */
+  CompletableFuture<Optional<RecordedResponse>> receiveRequest(RecordedRequest sentRequest) {
     request = sentRequest;
     arrivalListener.run();
-    return outcome.join().orElseThrow(() -> new IOException("the replay failed the call"));
+    return outcome;
   }
 
   /** Whether the agent has announced the call and the router has not received it. */

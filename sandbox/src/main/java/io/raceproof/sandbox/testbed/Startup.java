@@ -57,7 +57,7 @@ final class Startup {
         long pollNanos = System.nanoTime();
         boolean idle =
             starting.stream().allMatch(Startup::isReachable)
-                && detector.get().awaitQuiescence(QUIESCENCE_TIMEOUT);
+                && detector.get().awaitCompleteQuiescence(QUIESCENCE_TIMEOUT);
         starting.forEach(ServiceProcess::requireAlive);
         if (replies.serveRequests(starting) || !idle) {
           busyNanos = System.nanoTime();
@@ -201,7 +201,7 @@ final class Startup {
                 + "`, or raise its `startup_timeout`");
     // A process that only lacked CPU time may well start at the next attempt.
     if (process.readCpuTime().compareTo(timeout.dividedBy(2)) > 0
-        || detector.get().awaitQuiescence(QUIESCENCE_TIMEOUT)) {
+        || detector.get().awaitCompleteQuiescence(QUIESCENCE_TIMEOUT)) {
       pool.getStartFailures().addFailure(process, failure);
     }
     throw failure;

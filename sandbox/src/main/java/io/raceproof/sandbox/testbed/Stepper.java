@@ -6,7 +6,6 @@ import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.gate.ReplayEnvironment;
 import io.raceproof.sandbox.quiescence.QuiescenceDetector;
 import io.raceproof.stores.api.StoreDrivers;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -42,7 +41,7 @@ final class Stepper {
   private static final Duration MAX_LOOP_TICK = Duration.ofSeconds(1);
   private static final int MAX_DRAIN_ROUNDS = 200;
 
-  private final QuiescenceDetector detector = new QuiescenceDetector();
+  private final QuiescenceDetector detector;
   private final ProcessPool pool;
   private final WaitTable waits;
   private final Supplier<RunState> currentRun;
@@ -58,7 +57,12 @@ final class Stepper {
     }
   }
 
-  Stepper(ProcessPool pool, WaitTable waits, Supplier<RunState> currentRun) throws IOException {
+  Stepper(
+      QuiescenceDetector detector,
+      ProcessPool pool,
+      WaitTable waits,
+      Supplier<RunState> currentRun) {
+    this.detector = detector;
     this.pool = pool;
     this.waits = waits;
     this.currentRun = currentRun;
@@ -83,7 +87,7 @@ final class Stepper {
             || run.listCalls().stream().anyMatch(RoutedCall::isInTransit))
         && System.nanoTime() - startNanos < SILENT_STEP_TIMEOUT.toNanos()) {
       LockSupport.parkNanos(SILENT_STEP_POLL_INTERVAL.toNanos());
-      awaitQuiescence();
+      requireQuiescence(prepareDetector().awaitCompleteQuiescence(STEP_TIMEOUT));
     }
     runWorkerJobs();
     // A consumer that pauses between polls goes on to its next poll.
@@ -292,7 +296,11 @@ final class Stepper {
   }
 
   private void awaitQuiescence() {
-    if (!prepareDetector().awaitQuiescence(STEP_TIMEOUT)) {
+    requireQuiescence(prepareDetector().awaitQuiescence(STEP_TIMEOUT));
+  }
+
+  private void requireQuiescence(boolean quiescent) {
+    if (!quiescent) {
       List<String> threadNames = detector.listRunningThreads();
       pool.listAssignedProcesses().forEach(ServiceProcess::kill);
       throw new SandboxException(

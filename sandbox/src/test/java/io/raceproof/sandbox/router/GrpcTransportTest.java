@@ -31,6 +31,8 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -66,7 +68,11 @@ class GrpcTransportTest {
             .start();
     Router router =
         new Router(
-            null, this::routeCall, task -> DaemonThreads.startThread("router", task), directory);
+            null,
+            (destination, request) ->
+                CompletableFuture.completedFuture(Optional.of(routeCall(destination, request))),
+            new EventLoop(task -> DaemonThreads.startThread("router", task)),
+            directory);
     channel =
         NettyChannelBuilder.forAddress("127.0.0.1", router.routeConnection("127.0.0.1", 443))
             .sslContext(

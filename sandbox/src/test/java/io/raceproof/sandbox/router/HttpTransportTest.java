@@ -8,7 +8,9 @@ import io.raceproof.protocol.http.RecordedResponse;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class HttpTransportTest {
@@ -33,7 +35,9 @@ class HttpTransportTest {
         new ByteArrayInputStream(TWO_REQUESTS.getBytes(US_ASCII)),
         output,
         new Destination("127.0.0.1", 80, Set.of()),
-        (destination, request) -> new RecordedResponse(status, request.headers(), request.body()));
+        (destination, request) ->
+            CompletableFuture.completedFuture(
+                Optional.of(new RecordedResponse(status, request.headers(), request.body()))));
     return output.toString(US_ASCII);
   }
 }
