@@ -2,6 +2,7 @@ package io.raceproof.controller.leader;
 
 import io.raceproof.controller.blob.BlobId;
 import io.raceproof.controller.state.ControllerState;
+import io.raceproof.controller.state.Job;
 import io.raceproof.controller.state.Priority;
 import io.raceproof.controller.state.SignatureHistory;
 import io.raceproof.controller.state.SignatureTable;
@@ -11,11 +12,13 @@ import io.raceproof.protocol.cluster.OfferDecision;
 import io.raceproof.protocol.cluster.PackedCandidate;
 import io.raceproof.protocol.cluster.WitnessOffer;
 import io.raceproof.protocol.witness.Anomaly;
+import io.raceproof.protocol.witness.Backlogs;
 import io.raceproof.protocol.witness.MissingEvidence.Cause;
 import io.raceproof.protocol.witness.Signature;
 import io.raceproof.protocol.witness.Witness;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,6 +32,10 @@ import java.util.function.Predicate;
 final class AdmissionService implements CandidateSink {
   private static final int MAX_OCCURRENCES_PER_COMMAND = 20_000;
   private static final long OFFER_TIMEOUT_MILLIS = 1000;
+
+  /** Finding the backlogs reads the whole queue. */
+  private static final Duration BACKLOGS_LIFETIME = Duration.ofSeconds(5);
+
   private static final String FULL_QUEUE_REASON =
       "the replay queue and its overflow were full, so this occurrence was not replayed; "
           + "add sandbox workers";
@@ -49,6 +56,8 @@ final class AdmissionService implements CandidateSink {
   private final SuppressionFilter suppressions;
   private final OccurrenceDeduplicator deduplicator;
   private final Map<Signature, Long> unsavedOccurrences = new LinkedHashMap<>();
+  private Backlogs backlogs = new Backlogs(List.of());
+  private Instant backlogsExpireAt = Instant.MIN;
 
   AdmissionService(
       StateAccess access,
@@ -170,11 +179,20 @@ final class AdmissionService implements CandidateSink {
   private boolean hasCapacity(ControllerState state, Witness witness) {
     Priority priority =
         witness.anomaly() == Anomaly.NONE ? Priority.NEW_CLASS : Priority.NEW_ANOMALY;
-    QueueCapacity capacity = QueueCapacity.measureQueue(state, /* slotCount= */ 0);
+    QueueCapacity capacity = QueueCapacity.measureQueue(state, nodes.countSlots());
     return !capacity.isOverflowFull()
-        || (!QueueCapacity.isExpiring(witness, access.getTime())
+        || (!Job.isExpiring(witness, access.getTime())
             && capacity.canAdmit(priority, /* recent= */ true, /* reservationCount= */ 0))
-        || capacity.canBypassBacklogs(state, witness);
+        || capacity.canBypassBacklogs(getBacklogs(state), witness);
+  }
+
+  private Backlogs getBacklogs(ControllerState state) {
+    Instant now = access.getTime();
+    if (!now.isBefore(backlogsExpireAt)) {
+      backlogs = new Backlogs(state.getJobs().listJobs().stream().map(Job::witness).toList());
+      backlogsExpireAt = now.plus(BACKLOGS_LIFETIME);
+    }
+    return backlogs;
   }
 
   private static boolean isUntested(ControllerState state, Witness witness) {

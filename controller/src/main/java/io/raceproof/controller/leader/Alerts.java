@@ -62,7 +62,8 @@ final class Alerts {
               + " s for a replay; add sandbox workers.");
     }
     if (queue.shed() > 0
-        && (queue.deferred() > 0 || queue.waiting() >= QueueCapacity.MAX_JOB_COUNT)) {
+        && (queue.deferred() > 0
+            || queue.waiting() >= QueueCapacity.computeJobLimit(queue.slots()))) {
       alerts.add(
           "%d witness classes expired without a replay, and %d are deferred; add sandbox workers."
               .formatted(queue.shed(), queue.deferred()));

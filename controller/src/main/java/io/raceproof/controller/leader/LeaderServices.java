@@ -101,7 +101,7 @@ public final class LeaderServices {
   /** Performs the time-driven work. One thread calls this several times per second. */
   public void runMaintenance() throws IOException {
     collectors.expireCollectors();
-    leases.expireLeases();
+    leases.runMaintenance();
     admission.expireOffers();
     Instant now = access.getTime();
     if (!now.isBefore(nextReviewAt)) {

@@ -51,6 +51,9 @@ final class LeaseService implements ReplayQueue {
   /** By job id, the {@link ReplayJob#reportedProofs} of its running leases. */
   private final Map<Long, Set<Long>> sentProofs = new HashMap<>();
 
+  /** Computed at most once per maintenance, because that reads the whole roster. */
+  private @Nullable Map<String, Duration> downtimes;
+
   /** {@code report} is null unless {@code job} is a rerun. */
   private record LeasedJob(
       Job job,
@@ -59,7 +62,8 @@ final class LeaseService implements ReplayQueue {
       List<Long> reportedProofs,
       Map<String, Duration> downtimes,
       boolean acceptsAnomalies) {
-    static LeasedJob of(ControllerState state, Job job, FindingPolicy policy, Instant now) {
+    static LeasedJob of(
+        ControllerState state, Job job, FindingPolicy policy, Map<String, Duration> downtimes) {
       return new LeasedJob(
           job,
           state
@@ -69,7 +73,7 @@ final class LeaseService implements ReplayQueue {
               .orElse(null),
           state.getSignatures().isRetry(job) ? state.getRoster().getDeployedDigests() : Map.of(),
           listReportedProofs(state, job),
-          state.getRoster().getDowntimes(now),
+          downtimes,
           state.isUpgraded());
     }
 
@@ -94,7 +98,7 @@ final class LeaseService implements ReplayQueue {
     withdrawals = new WithdrawalPolicy(access, configuration);
     this.access = access;
     this.nodes = nodes;
-    this.selector = new JobSelector(untested, usage);
+    this.selector = new JobSelector(untested, usage, leases);
   }
 
   @Override
@@ -108,16 +112,18 @@ final class LeaseService implements ReplayQueue {
               Job job =
                   selector
                       .selectJob(
-                          state,
-                          leases,
-                          new JobSelector.Request(workerId, warmServices, slotCount, now))
+                          state, new JobSelector.Request(workerId, warmServices, slotCount, now))
                       .orElse(null);
               if (job == null) {
                 return Optional.empty();
               }
               extendLease(state, job, workerId, now);
               LeasedJob lease =
-                  LeasedJob.of(state, job, FindingPolicy.of(state, configuration.get(), now), now);
+                  LeasedJob.of(
+                      state,
+                      job,
+                      FindingPolicy.of(state, configuration.get(), now),
+                      getDowntimes(state, now));
               sentProofs
                   .computeIfAbsent(job.id(), unused -> new HashSet<>())
                   .addAll(lease.reportedProofs());
@@ -136,16 +142,27 @@ final class LeaseService implements ReplayQueue {
           }
           Instant now = access.getTime();
           SlotUsage.LeaseId lease = extendLease(state, job, workerId, now);
-          if (usage.isPreemptible(job, now) && selector.hasPreemptingJob(state, leases, job, now)) {
+          if (usage.isPreemptible(job, now) && selector.hasPreemptingJob(state, job, now)) {
             usage.recordPreemption(state, job, lease, now);
           }
           return usage.isPreempted(lease) ? LeaseStatus.PREEMPTED : LeaseStatus.RENEWED;
         });
   }
 
+  private Map<String, Duration> getDowntimes(ControllerState state, Instant now) {
+    if (downtimes == null) {
+      downtimes = state.getRoster().getDowntimes(now);
+    }
+    return downtimes;
+  }
+
   private SlotUsage.LeaseId extendLease(
       ControllerState state, Job job, String workerId, Instant now) {
-    leases.extendLease(job.id(), workerId, getFingerprints(workerId), now);
+    boolean running = leases.isLeased(job.id());
+    leases.extendLease(job, workerId, getFingerprints(workerId), now);
+    if (!running) {
+      selector.recordStart(state, job, now);
+    }
     SlotUsage.LeaseId lease = findLeaseId(job, workerId).orElseThrow();
     usage.recordRun(state, job, lease, now);
     return lease;
@@ -175,6 +192,19 @@ final class LeaseService implements ReplayQueue {
       // The lease expires, and the next replay makes a complete proof.
       return;
     }
+    Optional<Job> completed = access.callLocked(state -> state.getJobs().findJob(jobId));
+    commitVerdict(workerId, jobId, verdict, inputs);
+    completed.ifPresent(
+        job ->
+            access.runLocked(
+                state -> {
+                  leases.releaseJob(job);
+                  selector.recordRelease(state, job, access.getTime());
+                }));
+  }
+
+  private void commitVerdict(String workerId, long jobId, Verdict verdict, ReplayInputs inputs)
+      throws IOException {
     Map<String, Long> fingerprints =
         access.callLocked(
             state -> {
@@ -263,23 +293,25 @@ final class LeaseService implements ReplayQueue {
         .toList();
   }
 
-  void expireLeases() {
-    Instant now = access.getTime();
+  void runMaintenance() {
     access.runLocked(
-        state ->
-            leases.expireLeases(
-                state.getJobs(),
-                (workerId, lease) ->
-                    lease
-                        .renewedAt()
-                        .plus(
-                            nodes.findLiveReport(workerId).isPresent()
-                                ? LeaseTable.LEASE_TIMEOUT
-                                : DOWN_WORKER_TIMEOUT)
-                        .isBefore(now),
-                now));
-    access.runLocked(state -> sentProofs.keySet().retainAll(leases.listLeasedJobIds()));
-    access.runLocked(state -> usage.expireRuns(state, now));
+        state -> {
+          Instant now = access.getTime();
+          List<Job> released =
+              leases.expireLeases(
+                  state.getJobs(), (workerId, lease) -> isExpired(workerId, lease, now), now);
+          sentProofs.keySet().retainAll(leases.listLeasedJobIds());
+          usage.expireRuns(state, now);
+          released.forEach(job -> selector.recordRelease(state, job, now));
+          selector.runMaintenance(state, now);
+          downtimes = null;
+        });
+  }
+
+  private boolean isExpired(String workerId, LeaseTable.Lease lease, Instant now) {
+    Duration timeout =
+        nodes.findLiveReport(workerId).isPresent() ? LeaseTable.LEASE_TIMEOUT : DOWN_WORKER_TIMEOUT;
+    return lease.renewedAt().plus(timeout).isBefore(now);
   }
 
   /** Returns the findings whose replays keep losing their workers. The caller holds the lock. */
@@ -294,7 +326,15 @@ final class LeaseService implements ReplayQueue {
 
   /** The caller holds the state's lock. */
   boolean isLeased(Job job) {
-    return leases.listLeasedJobIds().contains(job.id());
+    return leases.isLeased(job.id());
+  }
+
+  /** The caller holds the state's lock. */
+  int countRunningJobs(ControllerState state) {
+    return (int)
+        leases.listLeasedJobIds().stream()
+            .filter(id -> state.getJobs().findJob(id).isPresent())
+            .count();
   }
 
   private Map<String, Long> getJobFingerprints(String workerId, long jobId) {

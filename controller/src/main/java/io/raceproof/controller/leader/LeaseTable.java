@@ -1,9 +1,11 @@
 package io.raceproof.controller.leader;
 
+import io.raceproof.controller.state.Job;
 import io.raceproof.controller.state.JobTable;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
@@ -23,7 +25,6 @@ import java.util.stream.Stream;
 final class LeaseTable {
   static final Duration LEASE_TIMEOUT = Duration.ofSeconds(10);
   static final Duration MIN_BACKUP_DELAY = Duration.ofSeconds(8);
-
   private static final int PROOF_SAMPLE_COUNT = 32;
   private static final int IMMEDIATE_RETRY_COUNT = 2;
   private static final Duration FIRST_RETRY_DELAY = Duration.ofSeconds(5);
@@ -32,29 +33,52 @@ final class LeaseTable {
   /** {@code buildFingerprints} are the worker's at the start of the job. */
   record Lease(Instant startedAt, Instant renewedAt, Map<String, Long> buildFingerprints) {}
 
+  private record LeasedJob(Job job, Map<String, Lease> leasesByWorker) {}
+
   private record Expiries(int count, Instant retryAt) {}
 
-  /** By job id, then by worker id. */
-  private final Map<Long, Map<String, Lease>> leases = new LinkedHashMap<>();
-
+  private final Map<Long, LeasedJob> leasedJobs = new LinkedHashMap<>();
+  private final Map<RecentReplays.SitePair, Integer> runningCountsBySites = new HashMap<>();
   private final Map<Long, Expiries> expiries = new HashMap<>();
+  private final Map<Long, Job> backingOffJobs = new HashMap<>();
   private final Deque<Duration> proofDurations = new ArrayDeque<>();
 
   /** By worker id, the end of its last proof that was no straggler. */
   private final Map<String, Instant> fastProofTimes = new HashMap<>();
 
+  /** As of the last {@link #expireLeases}. */
+  private List<LeasedJob> stragglers = List.of();
+
+  boolean isLeased(long jobId) {
+    return leasedJobs.containsKey(jobId);
+  }
+
+  /** May count a job that has just ended. */
+  int countLeasedJobs() {
+    return leasedJobs.size();
+  }
+
   Set<Long> listLeasedJobIds() {
-    return leases.keySet();
+    return leasedJobs.keySet();
+  }
+
+  boolean hasRunningSites(Job job) {
+    return runningCountsBySites.containsKey(RecentReplays.SitePair.of(job));
   }
 
   Optional<Lease> findLease(long jobId, String workerId) {
-    return Optional.ofNullable(leases.getOrDefault(jobId, Map.of()).get(workerId));
+    return Optional.ofNullable(leasedJobs.get(jobId))
+        .map(leased -> leased.leasesByWorker.get(workerId));
   }
 
   /** Starts or renews a lease. */
-  void extendLease(long jobId, String workerId, Map<String, Long> fingerprints, Instant now) {
-    leases
-        .computeIfAbsent(jobId, unused -> new HashMap<>())
+  void extendLease(Job job, String workerId, Map<String, Long> fingerprints, Instant now) {
+    if (!isLeased(job.id())) {
+      runningCountsBySites.merge(RecentReplays.SitePair.of(job), 1, Integer::sum);
+    }
+    leasedJobs
+        .computeIfAbsent(job.id(), unused -> new LeasedJob(job, new HashMap<>()))
+        .leasesByWorker
         .merge(
             workerId,
             new Lease(now, now, fingerprints),
@@ -65,6 +89,14 @@ final class LeaseTable {
                     first.buildFingerprints().isEmpty()
                         ? fingerprints
                         : first.buildFingerprints()));
+  }
+
+  /** Ends all leases of {@code job}. */
+  void releaseJob(Job job) {
+    if (leasedJobs.remove(job.id()) != null) {
+      runningCountsBySites.computeIfPresent(
+          RecentReplays.SitePair.of(job), (sites, count) -> count == 1 ? null : count - 1);
+    }
   }
 
   void recordProof(String workerId, Lease lease, Instant now) {
@@ -82,8 +114,9 @@ final class LeaseTable {
    * itself is long.
    */
   boolean hasFastWorker(long jobId) {
-    return leases.getOrDefault(jobId, Map.of()).keySet().stream()
-        .anyMatch(fastProofTimes::containsKey);
+    LeasedJob leased = leasedJobs.get(jobId);
+    return leased != null
+        && leased.leasesByWorker.keySet().stream().anyMatch(fastProofTimes::containsKey);
   }
 
   private Duration getBackupDelay() {
@@ -97,12 +130,12 @@ final class LeaseTable {
   }
 
   /** Returns the jobs that one other worker has run for twice as long as the median proof took. */
-  Stream<Long> streamStragglers(String workerId, Instant now) {
-    Instant cutoff = now.minus(getBackupDelay());
-    return leases.entrySet().stream()
-        .filter(entry -> entry.getValue().size() == 1 && !entry.getValue().containsKey(workerId))
-        .filter(entry -> entry.getValue().values().iterator().next().startedAt().isBefore(cutoff))
-        .map(Map.Entry::getKey);
+  Stream<Job> streamStragglers(String workerId) {
+    return stragglers.stream()
+        .filter(
+            leased ->
+                leased.leasesByWorker.size() == 1 && !leased.leasesByWorker.containsKey(workerId))
+        .map(LeasedJob::job);
   }
 
   /** Whether the job must wait, because it may be what kills its workers. */
@@ -117,21 +150,45 @@ final class LeaseTable {
         .map(Map.Entry::getKey);
   }
 
-  /** Removes the leases of finished jobs, and those that {@code isExpired} selects by worker id. */
-  void expireLeases(JobTable jobs, BiPredicate<String, Lease> isExpired, Instant now) {
+  /**
+   * Removes the leases of finished jobs, and those that {@code isExpired} selects by worker id.
+   * Returns the jobs whose last lease or whose backoff has ended.
+   */
+  List<Job> expireLeases(JobTable jobs, BiPredicate<String, Lease> isExpired, Instant now) {
     Instant cutoff = now.minus(getBackupDelay());
     fastProofTimes.values().removeIf(cutoff::isAfter);
-    leases.keySet().removeIf(jobId -> jobs.findJob(jobId).isEmpty());
     expiries.keySet().removeIf(jobId -> jobs.findJob(jobId).isEmpty());
-    leases.forEach(
-        (jobId, holders) -> {
-          holders.entrySet().removeIf(entry -> isExpired.test(entry.getKey(), entry.getValue()));
-          if (holders.isEmpty()) {
-            expiries.compute(
-                jobId, (id, known) -> createExpiries(known == null ? 1 : known.count() + 1, now));
-          }
-        });
-    leases.values().removeIf(Map::isEmpty);
+    List<Job> released = new ArrayList<>();
+    for (LeasedJob leased : List.copyOf(leasedJobs.values())) {
+      Job job = leased.job;
+      leased
+          .leasesByWorker
+          .entrySet()
+          .removeIf(entry -> isExpired.test(entry.getKey(), entry.getValue()));
+      if (jobs.findJob(job.id()).isEmpty() || leased.leasesByWorker.isEmpty()) {
+        releaseJob(job);
+        released.add(job);
+      }
+      if (leased.leasesByWorker.isEmpty()) {
+        expiries.compute(
+            job.id(), (id, known) -> createExpiries(known == null ? 1 : known.count() + 1, now));
+        backingOffJobs.put(job.id(), job);
+      }
+    }
+    for (Job job : List.copyOf(backingOffJobs.values())) {
+      if (!isBackingOff(job.id(), now)) {
+        backingOffJobs.remove(job.id());
+        released.add(job);
+      }
+    }
+    stragglers =
+        leasedJobs.values().stream()
+            .filter(
+                leased ->
+                    leased.leasesByWorker.values().stream()
+                        .allMatch(lease -> lease.startedAt().isBefore(cutoff)))
+            .toList();
+    return released;
   }
 
   private static Expiries createExpiries(int count, Instant now) {

@@ -3,6 +3,7 @@ package io.raceproof.controller.leader;
 import io.raceproof.controller.leader.Reservations.Quota;
 import io.raceproof.controller.state.ClassHistory;
 import io.raceproof.controller.state.ControllerState;
+import io.raceproof.controller.state.Job;
 import io.raceproof.controller.state.JobTable;
 import io.raceproof.controller.state.Priority;
 import io.raceproof.controller.state.SignatureHistory;
@@ -97,7 +98,7 @@ final class OfferPolicy {
           classJobCount == 1
               && classHistory.isUntested()
               && !reported
-              && QueueCapacity.isExpiring(witness, now);
+              && Job.isExpiring(witness, now);
       return needsSpare
               && capacity.canAdmitSpare()
               && reservations.tryReserve(offer, Quota.SPARE_REPLAY, now)
@@ -125,7 +126,7 @@ final class OfferPolicy {
     boolean first = classHistory.isUntested() && classJobCount == 0;
     boolean recent = first && untested.recordOffer(witness, now).compareTo(RECENT_PERIOD) < 0;
     boolean admitted =
-        (first && QueueCapacity.isExpiring(witness, now))
+        (first && Job.isExpiring(witness, now))
             || (capacity.canAdmit(priority, recent, reservations.getCount())
                 && jobs.listGroupJobs(history.getId()).stream()
                         .filter(job -> job.priority() == priority)

@@ -1,11 +1,10 @@
 package io.raceproof.controller.leader;
 
 import io.raceproof.controller.state.ControllerState;
-import io.raceproof.controller.state.Job;
+import io.raceproof.controller.state.JobTotals;
 import io.raceproof.controller.state.Priority;
 import io.raceproof.protocol.witness.Backlogs;
 import io.raceproof.protocol.witness.Witness;
-import java.time.Instant;
 
 /**
  * How full the replay queue is. Less urgent jobs stop earlier, which reserves capacity for the more
@@ -17,54 +16,33 @@ import java.time.Instant;
  * @param totalCount the same for all jobs
  */
 record QueueCapacity(int usedCount, int totalCount, int repeatedAnomalyCount, int slotCount) {
-  static final int MAX_JOB_COUNT = 4096;
-  static final int MAX_TOTAL_COUNT = 4 * MAX_JOB_COUNT;
+  private static final int MIN_JOB_LIMIT = 4096;
 
-  /** Collectors offer a class's newest witness, and keep it for at least twice this long. */
-  private static final long EXPIRING_AGE_MILLIS = 30_000;
+  /** Bounds the state. With the overflow, such a queue takes about 1 GiB of heap. */
+  private static final int MAX_JOB_LIMIT = 128 << 10;
 
-  /** The {@link Backlogs#getRank} of sites with up to 15 witnesses in the backlogs. */
-  private static final int MAX_RARE_SITE_RANK = 5;
+  /** About two minutes of warm refutations. */
+  private static final int JOBS_PER_SLOT = 128;
 
-  private static final int EIGHTH = MAX_JOB_COUNT / 8;
+  private static final int MAX_OVERFLOW_FACTOR = 4;
 
-  /** Bounds the candidates outside the overflow at about 512 MiB. */
+  /** Bounds the candidates outside the overflow at 512 MiB for the smallest limit. */
   private static final int BYTES_PER_JOB = 128 << 10;
 
   static QueueCapacity measureQueue(ControllerState state, int slotCount) {
-    int jobCount = state.getJobs().listJobs().size();
-    long byteCount = 0;
-    int overflowJobCount = 0;
-    long overflowByteCount = 0;
-    int repeatedAnomalyCount = 0;
-    for (Job job : state.getJobs().listJobs()) {
-      byteCount += job.priority() == Priority.RERUN ? 0 : job.candidate().byteCount();
-      repeatedAnomalyCount += job.priority() == Priority.REPEATED_ANOMALY ? 1 : 0;
-      if (isExpiring(job.witness(), job.enqueuedAt()) && isUntested(state, job)) {
-        overflowJobCount++;
-        overflowByteCount += job.candidate().byteCount();
-      }
-    }
+    JobTotals totals = state.getJobs().getTotals();
     return new QueueCapacity(
-        weighJobs(jobCount - overflowJobCount, byteCount - overflowByteCount),
-        weighJobs(jobCount, byteCount),
-        repeatedAnomalyCount,
+        weighJobs(
+            totals.jobCount() - totals.overflowCount(),
+            totals.byteCount() - totals.overflowByteCount()),
+        weighJobs(totals.jobCount(), totals.byteCount()),
+        totals.repeatedAnomalyCount(),
         slotCount);
   }
 
-  /** Whether the class of {@code witness} has not recurred, so that a refusal may lose it. */
-  static boolean isExpiring(Witness witness, Instant now) {
-    return now.toEpochMilli() - witness.endMicros() / 1000 >= EXPIRING_AGE_MILLIS;
-  }
-
-  private static boolean isUntested(ControllerState state, Job job) {
-    return job.priority().isUntested()
-        || (job.priority() == Priority.RESAMPLE
-            && state
-                .getSignatures()
-                .findHistory(job.groupId())
-                .filter(history -> history.getClassHistory(job.witness()).isUntested())
-                .isPresent());
+  /** Returns the number of jobs outside the overflow that {@code slotCount} slots allow. */
+  static int computeJobLimit(int slotCount) {
+    return Math.max(MIN_JOB_LIMIT, Math.min(MAX_JOB_LIMIT, JOBS_PER_SLOT * slotCount));
   }
 
   private static int weighJobs(int jobCount, long byteCount) {
@@ -72,36 +50,38 @@ record QueueCapacity(int usedCount, int totalCount, int repeatedAnomalyCount, in
   }
 
   boolean canAdmitSpare() {
-    return totalCount < MAX_JOB_COUNT;
+    return totalCount < computeJobLimit(slotCount);
   }
 
   boolean isOverflowFull() {
-    return totalCount >= MAX_TOTAL_COUNT;
+    return totalCount >= computeTotalLimit();
   }
 
   /**
-   * Jobs in {@link Backlogs} extend the overflow for the witnesses outside them. Rare sites on a
+   * Jobs in {@code backlogs} extend the overflow for the witnesses outside them. Rare sites on a
    * backlog's own key get half of that extension.
    */
-  boolean canBypassBacklogs(ControllerState state, Witness witness) {
-    Backlogs backlogs =
-        new Backlogs(state.getJobs().listJobs().stream().map(Job::witness).toList());
-    int extensionCount = Math.min(MAX_JOB_COUNT, backlogs.getWitnessCount());
+  boolean canBypassBacklogs(Backlogs backlogs, Witness witness) {
+    int extensionCount = Math.min(MIN_JOB_LIMIT, backlogs.getWitnessCount());
     return backlogs.containsWitness(witness)
-        ? backlogs.getRank(witness) <= MAX_RARE_SITE_RANK
-            && totalCount < MAX_TOTAL_COUNT + extensionCount / 2
-        : totalCount < MAX_TOTAL_COUNT + extensionCount;
+        ? backlogs.hasRareSites(witness) && totalCount < computeTotalLimit() + extensionCount / 2
+        : totalCount < computeTotalLimit() + extensionCount;
   }
 
   /** {@code recent} is whether the job's class appeared recently. */
   boolean canAdmit(Priority priority, boolean recent, int reservationCount) {
+    int eighth = computeJobLimit(slotCount) / 8;
     int limit =
         switch (priority) {
-          case NEW_ANOMALY -> (recent ? 8 : 7) * EIGHTH;
-          case NEW_CLASS, RERUN -> (recent ? 6 : 5) * EIGHTH;
-          case REPEATED_ANOMALY -> repeatedAnomalyCount < EIGHTH ? 7 * EIGHTH : 0;
-          case RESAMPLE -> Math.min(4 * slotCount, 4 * EIGHTH);
+          case NEW_ANOMALY -> (recent ? 8 : 7) * eighth;
+          case NEW_CLASS, RERUN -> (recent ? 6 : 5) * eighth;
+          case REPEATED_ANOMALY -> repeatedAnomalyCount < eighth ? 7 * eighth : 0;
+          case RESAMPLE -> Math.min(4 * slotCount, 4 * eighth);
         };
     return usedCount + reservationCount < limit;
+  }
+
+  private int computeTotalLimit() {
+    return Math.min(2 * MAX_JOB_LIMIT, MAX_OVERFLOW_FACTOR * computeJobLimit(slotCount));
   }
 }

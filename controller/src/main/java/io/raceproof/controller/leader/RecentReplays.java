@@ -4,28 +4,25 @@ import io.raceproof.controller.state.ControllerState;
 import io.raceproof.controller.state.Job;
 import io.raceproof.controller.state.Priority;
 import io.raceproof.controller.state.SignatureHistory;
-import io.raceproof.controller.state.WitnessClass;
+import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.finding.Severity;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.Anomaly;
+import io.raceproof.protocol.witness.Backlogs;
+import io.raceproof.protocol.witness.Signature;
+import io.raceproof.protocol.witness.Witness;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Relates a job to the recent replays of other signatures of the same code. It only orders jobs, so
- * a new leader starts without it. Callers hold the state's lock.
+ * Relates a job to the recent jobs of the same sites, endpoints, keys and code. It only orders
+ * jobs, so a new leader starts without it. Callers hold the state's lock.
  */
 final class RecentReplays {
-  /** Exceeds the deadline for a report, so that no code gets its first turn twice before that. */
-  static final Duration RETENTION = Duration.ofMinutes(10);
-
   /** A proof counts as this many replays, because the next one of its code usually repeats it. */
   private static final int PROOF_WEIGHT = 4;
 
@@ -35,117 +32,162 @@ final class RecentReplays {
       return new SitePair(
           job.witness().signature().firstSiteId(), job.witness().signature().secondSiteId());
     }
-  }
 
-  private record SiteClass(SitePair sites, WitnessClass witnessClass) {
-    static SiteClass of(Job job) {
-      return new SiteClass(SitePair.of(job), job.witnessClass());
+    long hashIds() {
+      return Hashing.combineHashes(firstSiteId, secondSiteId);
     }
   }
 
-  private record SiteAnomaly(SitePair sites, Anomaly anomaly) {
-    static SiteAnomaly of(Job job) {
-      return new SiteAnomaly(SitePair.of(job), job.witness().anomaly());
+  private enum Counter {
+    SITE_PAIR_REPLAYS,
+    SITE_PAIR_MILLIS,
+    SITE_REPLAYS,
+    ENDPOINT_REPLAYS,
+    ENDPOINT_MILLIS,
+    PATTERN_REPLAYS,
+    CODE_DISMISSALS,
+    CODE_PROOFS,
+    NEW_ANOMALY_VERDICTS,
+    SITE_CLASS_VERDICTS,
+    SIGNATURE_CLASS_VERDICTS,
+    KEY_JOBS,
+    PATTERN_JOBS,
+    SITE_JOBS;
+
+    long createKey(long id) {
+      return Hashing.combineHashes(name().hashCode(), id);
     }
   }
 
-  private record Usage(int replayCount, long slotMillis) {
-    static final Usage NONE = new Usage(0, 0);
+  private record ProvenSignature(String id, Instant provenAt) {}
 
-    /** Returns null for an empty sum, which removes it from a map. */
-    @Nullable Usage addUsage(Usage other) {
-      Usage sum = new Usage(replayCount + other.replayCount, slotMillis + other.slotMillis);
-      return sum.equals(NONE) ? null : sum;
+  private final RecentCounts counts = new RecentCounts();
+  private final Map<SitePair, ProvenSignature> provenSignatures = new HashMap<>();
+
+  void recordEnqueue(Job job) {
+    Witness witness = job.witness();
+    // The jobs of one busy key must not delay the other keys of its pattern.
+    if (!hasKeyBacklog(witness)) {
+      addCount(Counter.PATTERN_JOBS, addAnomaly(witness.signature().patternId(), witness), 1);
     }
+    addCount(Counter.KEY_JOBS, addAnomaly(witness.keyHash(), witness), 1);
+    addCount(Counter.SITE_JOBS, addAnomaly(witness.signature().firstSiteId(), witness), 1);
+    addCount(Counter.SITE_JOBS, addAnomaly(witness.signature().secondSiteId(), witness), 1);
   }
 
-  private record Replay(Job job, long endpointPairId, Usage usage, Instant completedAt) {}
+  /** A replay counts from its start, so that concurrent leases go to different code. */
+  void recordStart(ControllerState state, Job job) {
+    addReplays(state, job, 1);
+  }
 
-  private final Deque<Replay> replays = new ArrayDeque<>();
-  private final Map<Long, Usage> usageByEndpointPair = new HashMap<>();
-  private final Map<SitePair, Usage> usageBySitePair = new HashMap<>();
-  private final Map<SiteAnomaly, Job> lastNewAnomalies = new HashMap<>();
-  private final Map<SiteClass, Job> lastJobs = new HashMap<>();
-  private final Map<SitePair, Job> lastProvenJobs = new HashMap<>();
-
-  void addReplay(ControllerState state, Job job, Verdict verdict, Duration duration, Instant now) {
+  /** Follows {@link #recordStart} of {@code job}. */
+  void recordVerdict(
+      ControllerState state, Job job, Verdict verdict, Duration duration, Instant now) {
     if (verdict instanceof Verdict.Ordered) {
+      addReplays(state, job, -1);
       return;
     }
-    Replay replay =
-        new Replay(
-            job,
-            getEndpointPairId(state, job),
-            new Usage(
-                verdict instanceof Verdict.Reproduced ? PROOF_WEIGHT : 1, duration.toMillis()),
-            now);
-    replays.add(replay);
-    addUsage(replay, replay.usage);
-    lastJobs.put(SiteClass.of(job), job);
+    SitePair sites = SitePair.of(job);
+    addCount(Counter.SITE_PAIR_MILLIS, sites.hashIds(), duration.toMillis());
+    addCount(Counter.ENDPOINT_MILLIS, getEndpointPairId(state, job), duration.toMillis());
+    addCount(Counter.SITE_CLASS_VERDICTS, addClass(sites.hashIds(), job), 1);
+    addCount(Counter.SIGNATURE_CLASS_VERDICTS, addClass(job.groupId().hashCode(), job), 1);
     boolean inconclusiveFirstReplay =
-        verdict instanceof Verdict.Inconclusive && countReplays(SitePair.of(job)) == 1;
+        verdict instanceof Verdict.Inconclusive && countSitePairReplays(job) == 1;
     if (job.priority() == Priority.NEW_ANOMALY && !inconclusiveFirstReplay) {
-      lastNewAnomalies.put(SiteAnomaly.of(job), job);
+      addCount(Counter.NEW_ANOMALY_VERDICTS, addAnomaly(sites.hashIds(), job.witness()), 1);
     }
     if (verdict instanceof Verdict.Reproduced) {
-      lastProvenJobs.put(SitePair.of(job), job);
+      addReplays(state, job, PROOF_WEIGHT - 1);
+      addCount(Counter.CODE_PROOFS, job.hints().codeId(), 1);
+      provenSignatures.put(sites, new ProvenSignature(job.groupId(), now));
+    } else if (verdict.dismissesWitness()) {
+      addCount(Counter.CODE_DISMISSALS, addAnomaly(job.hints().codeId(), job.witness()), 1);
     }
   }
 
   void expireReplays(Instant now) {
-    while (!replays.isEmpty() && replays.element().completedAt.plus(RETENTION).isBefore(now)) {
-      Replay replay = replays.remove();
-      addUsage(replay, new Usage(-replay.usage.replayCount, -replay.usage.slotMillis));
-      lastNewAnomalies.remove(SiteAnomaly.of(replay.job), replay.job);
-      lastJobs.remove(SiteClass.of(replay.job), replay.job);
-      lastProvenJobs.remove(SitePair.of(replay.job), replay.job);
-    }
+    counts.expireCounts(now);
+    Instant cutoff = now.minus(RecentCounts.PERIOD);
+    provenSignatures.values().removeIf(proven -> proven.provenAt.isBefore(cutoff));
   }
 
-  int countReplays(long endpointPairId) {
-    return usageByEndpointPair.getOrDefault(endpointPairId, Usage.NONE).replayCount;
+  long countSitePairReplays(Job job) {
+    return getCount(Counter.SITE_PAIR_REPLAYS, SitePair.of(job).hashIds());
   }
 
-  int countReplays(SitePair sites) {
-    return usageBySitePair.getOrDefault(sites, Usage.NONE).replayCount;
+  long getSitePairMillis(Job job) {
+    return getCount(Counter.SITE_PAIR_MILLIS, SitePair.of(job).hashIds());
   }
 
-  long getSlotMillis(long endpointPairId) {
-    return usageByEndpointPair.getOrDefault(endpointPairId, Usage.NONE).slotMillis;
+  /** Returns the count of the job's more often replayed site, with any partner. */
+  long countSiteReplays(Job job) {
+    Signature signature = job.witness().signature();
+    return Math.max(
+        getCount(Counter.SITE_REPLAYS, signature.firstSiteId()),
+        getCount(Counter.SITE_REPLAYS, signature.secondSiteId()));
   }
 
-  long getSlotMillis(SitePair sites) {
-    return usageBySitePair.getOrDefault(sites, Usage.NONE).slotMillis;
+  long countEndpointReplays(long endpointPairId) {
+    return getCount(Counter.ENDPOINT_REPLAYS, endpointPairId);
   }
 
-  private void addUsage(Replay replay, Usage usage) {
-    usageByEndpointPair.merge(replay.endpointPairId, usage, Usage::addUsage);
-    usageBySitePair.merge(SitePair.of(replay.job), usage, Usage::addUsage);
+  long getEndpointMillis(long endpointPairId) {
+    return getCount(Counter.ENDPOINT_MILLIS, endpointPairId);
+  }
+
+  long countPatternReplays(Job job) {
+    return getCount(Counter.PATTERN_REPLAYS, job.witness().signature().patternId());
+  }
+
+  /** Whether the job's methods have reproduced a race, in any service. */
+  boolean hasProvenCode(Job job) {
+    return job.hints().codeId() != 0 && getCount(Counter.CODE_PROOFS, job.hints().codeId()) > 0;
+  }
+
+  /** Returns how often the job's methods and anomaly were harmless, or 0 if they have a proof. */
+  long countCodeDismissals(Job job) {
+    return job.hints().codeId() == 0 || hasProvenCode(job)
+        ? 0
+        : getCount(Counter.CODE_DISMISSALS, addAnomaly(job.hints().codeId(), job.witness()));
+  }
+
+  /** Whether the job's key or key pattern has had many jobs of its anomaly, and so has one site. */
+  boolean isInBacklog(Job job) {
+    Witness witness = job.witness();
+    Signature signature = witness.signature();
+    return (hasKeyBacklog(witness)
+            || getCount(Counter.PATTERN_JOBS, addAnomaly(signature.patternId(), witness))
+                >= Backlogs.MIN_WITNESS_COUNT)
+        && Math.max(
+                getCount(Counter.SITE_JOBS, addAnomaly(signature.firstSiteId(), witness)),
+                getCount(Counter.SITE_JOBS, addAnomaly(signature.secondSiteId(), witness)))
+            > Backlogs.MAX_RARE_SITE_COUNT;
   }
 
   /**
    * Whether the sites of {@code job} have had a new anomaly replayed that is at least as strong.
    */
   boolean hasAnomalyReplay(Job job) {
+    long siteHash = SitePair.of(job).hashIds();
     return Stream.of(Anomaly.values())
         .filter(anomaly -> anomaly.compareTo(job.witness().anomaly()) <= 0)
-        .map(anomaly -> new SiteAnomaly(SitePair.of(job), anomaly))
-        .anyMatch(lastNewAnomalies::containsKey);
+        .anyMatch(
+            anomaly -> getCount(Counter.NEW_ANOMALY_VERDICTS, addAnomaly(siteHash, anomaly)) > 0);
   }
 
   /** Whether the sites and class of {@code job} have been replayed on another key pattern. */
   boolean hasEquivalentReplay(Job job) {
-    Job last = lastJobs.get(SiteClass.of(job));
-    return last != null && !last.groupId().equals(job.groupId());
+    long count = getCount(Counter.SITE_CLASS_VERDICTS, addClass(SitePair.of(job).hashIds(), job));
+    return count > 0
+        && count
+            > getCount(Counter.SIGNATURE_CLASS_VERDICTS, addClass(job.groupId().hashCode(), job));
   }
 
   /** Whether the sites of {@code job} have an open report of high severity, on any key pattern. */
   boolean hasReport(ControllerState state, Job job) {
-    return Stream.concat(
-            Stream.of(job), Optional.ofNullable(lastProvenJobs.get(SitePair.of(job))).stream())
-        .flatMap(each -> state.getSignatures().findHistory(each.groupId()).stream())
-        .flatMap(history -> history.findReport(state.getReports()).stream())
-        .anyMatch(report -> report.isProven() && report.getSeverity() == Severity.HIGH);
+    ProvenSignature proven = provenSignatures.get(SitePair.of(job));
+    return hasReport(state, job.groupId()) || (proven != null && hasReport(state, proven.id));
   }
 
   static long getEndpointPairId(ControllerState state, Job job) {
@@ -154,5 +196,49 @@ final class RecentReplays {
         .findHistory(job.groupId())
         .map(SignatureHistory::getEndpointPairId)
         .orElse(0L);
+  }
+
+  private static boolean hasReport(ControllerState state, String signatureId) {
+    return state
+        .getSignatures()
+        .findHistory(signatureId)
+        .flatMap(history -> history.findReport(state.getReports()))
+        .filter(report -> report.isProven() && report.getSeverity() == Severity.HIGH)
+        .isPresent();
+  }
+
+  private boolean hasKeyBacklog(Witness witness) {
+    return getCount(Counter.KEY_JOBS, addAnomaly(witness.keyHash(), witness))
+        >= Backlogs.MIN_WITNESS_COUNT;
+  }
+
+  private void addReplays(ControllerState state, Job job, int count) {
+    Signature signature = job.witness().signature();
+    addCount(Counter.SITE_PAIR_REPLAYS, SitePair.of(job).hashIds(), count);
+    addCount(Counter.ENDPOINT_REPLAYS, getEndpointPairId(state, job), count);
+    addCount(Counter.PATTERN_REPLAYS, signature.patternId(), count);
+    LongStream.of(signature.firstSiteId(), signature.secondSiteId())
+        .distinct()
+        .forEach(siteId -> addCount(Counter.SITE_REPLAYS, siteId, count));
+  }
+
+  private void addCount(Counter counter, long id, long count) {
+    counts.addCount(counter.createKey(id), count);
+  }
+
+  private long getCount(Counter counter, long id) {
+    return counts.getCount(counter.createKey(id));
+  }
+
+  private static long addAnomaly(long id, Witness witness) {
+    return addAnomaly(id, witness.anomaly());
+  }
+
+  private static long addAnomaly(long id, Anomaly anomaly) {
+    return Hashing.combineHashes(id, anomaly.name().hashCode());
+  }
+
+  private static long addClass(long id, Job job) {
+    return addAnomaly(Hashing.combineHashes(id, job.witnessClass().classId()), job.witness());
   }
 }

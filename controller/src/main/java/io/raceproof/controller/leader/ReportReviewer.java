@@ -1,7 +1,6 @@
 package io.raceproof.controller.leader;
 
 import io.raceproof.controller.state.ControllerState;
-import io.raceproof.controller.state.Priority;
 import io.raceproof.controller.state.Report;
 import io.raceproof.controller.state.SignatureHistory;
 import io.raceproof.controller.state.StateCommand;
@@ -39,10 +38,7 @@ final class ReportReviewer {
     List<String> reportIds =
         access.callLocked(
             state -> {
-              long queuedCount =
-                  state.getJobs().listJobs().stream()
-                      .filter(job -> job.priority() == Priority.RERUN)
-                      .count();
+              int queuedCount = state.getJobs().getTotals().rerunCount();
               return state.getReports().listReports().stream()
                   .filter(
                       report ->

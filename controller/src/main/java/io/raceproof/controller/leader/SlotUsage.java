@@ -9,6 +9,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -28,25 +30,14 @@ final class SlotUsage {
 
   /** The whole minutes of slow replays, summed over a job's services and for its endpoint pair. */
   record Cost(long serviceMinutes, long endpointMinutes) implements Comparable<Cost> {
+    static final Cost ZERO = new Cost(0, 0);
+
     private static final Comparator<Cost> ORDER =
         Comparator.comparingLong(Cost::serviceMinutes).thenComparingLong(Cost::endpointMinutes);
 
     @Override
     public int compareTo(Cost other) {
       return ORDER.compare(this, other);
-    }
-  }
-
-  /** The durations of the slow replays at one time. */
-  record Costs(Map<String, Duration> byService, Map<Long, Duration> byEndpointPair) {
-    Cost getCost(ControllerState state, Job job) {
-      return new Cost(
-          job.services().stream()
-              .mapToLong(service -> byService.getOrDefault(service, Duration.ZERO).toMinutes())
-              .sum(),
-          byEndpointPair
-              .getOrDefault(RecentReplays.getEndpointPairId(state, job), Duration.ZERO)
-              .toMinutes());
     }
   }
 
@@ -77,7 +68,14 @@ final class SlotUsage {
     }
   }
 
+  /** The leases that have no verdict, or had a slow one. */
   private final Map<LeaseId, Run> runs = new HashMap<>();
+
+  /** The slot time of the other leases, by the epoch second of their verdicts. */
+  private final NavigableMap<Long, Long> fastMillisBySecond = new TreeMap<>();
+
+  private final Map<String, Duration> slowTimesByService = new HashMap<>();
+  private final Map<Long, Duration> slowTimesByEndpointPair = new HashMap<>();
   private final Map<Long, Integer> preemptionCounts = new HashMap<>();
 
   /** When a lease last started or was preempted. */
@@ -85,6 +83,8 @@ final class SlotUsage {
 
   /** Whether no replay has beaten {@link #PREEMPTION_DELAY} since the last preemption. */
   private boolean awaitsFastVerdict;
+
+  private boolean congested;
 
   /** Records that {@code lease} holds its slot at {@code now}. */
   void recordRun(ControllerState state, Job job, LeaseId lease, Instant now) {
@@ -95,33 +95,35 @@ final class SlotUsage {
     Run run = extendRun(state, job, lease, now);
     run.proven = proven;
     awaitsFastVerdict &= run.getDuration().compareTo(PREEMPTION_DELAY) >= 0;
+    if (run.isSlow()) {
+      updateCosts(now);
+    } else {
+      runs.remove(lease);
+      fastMillisBySecond.merge(now.getEpochSecond(), run.getDuration().toMillis(), Long::sum);
+    }
   }
 
+  /** Also updates the congestion and the costs. */
   void expireRuns(ControllerState state, Instant now) {
     Instant cutoff = now.minus(RETENTION);
     runs.values().removeIf(run -> run.endedAt.isBefore(cutoff));
+    fastMillisBySecond.headMap(cutoff.getEpochSecond()).clear();
     preemptionCounts.keySet().removeIf(id -> state.getJobs().findJob(id).isEmpty());
+    updateCosts(now);
   }
 
   /** Whether slow replays used over half of the slot time of the last minute or five minutes. */
-  boolean isCongested(Instant now) {
-    return Stream.of(SHORT_PERIOD, RETENTION)
-        .map(now::minus)
-        .anyMatch(
-            cutoff -> sumMillis(cutoff, Run::isSlow) > sumMillis(cutoff, run -> !run.isSlow()));
+  boolean isCongested() {
+    return congested;
   }
 
-  Costs computeCosts() {
-    Costs costs = new Costs(new HashMap<>(), new HashMap<>());
-    for (Run run : runs.values()) {
-      if (run.isSlow()) {
-        run.job
-            .services()
-            .forEach(service -> costs.byService.merge(service, run.getDuration(), Duration::plus));
-        costs.byEndpointPair.merge(run.endpointPairId, run.getDuration(), Duration::plus);
-      }
-    }
-    return costs;
+  Cost getCost(Job job, long endpointPairId) {
+    return new Cost(
+        job.services().stream()
+            .mapToLong(
+                service -> slowTimesByService.getOrDefault(service, Duration.ZERO).toMinutes())
+            .sum(),
+        slowTimesByEndpointPair.getOrDefault(endpointPairId, Duration.ZERO).toMinutes());
   }
 
   /**
@@ -153,6 +155,31 @@ final class SlotUsage {
             lease, id -> new Run(job, RecentReplays.getEndpointPairId(state, job), id.startedAt));
     run.endedAt = now;
     return run;
+  }
+
+  private void updateCosts(Instant now) {
+    congested =
+        Stream.of(SHORT_PERIOD, RETENTION)
+            .map(now::minus)
+            .anyMatch(cutoff -> sumMillis(cutoff, Run::isSlow) > sumFastMillis(cutoff));
+    slowTimesByService.clear();
+    slowTimesByEndpointPair.clear();
+    for (Run run : runs.values()) {
+      if (run.isSlow()) {
+        run.job
+            .services()
+            .forEach(
+                service -> slowTimesByService.merge(service, run.getDuration(), Duration::plus));
+        slowTimesByEndpointPair.merge(run.endpointPairId, run.getDuration(), Duration::plus);
+      }
+    }
+  }
+
+  private long sumFastMillis(Instant cutoff) {
+    return sumMillis(cutoff, run -> !run.isSlow())
+        + fastMillisBySecond.tailMap(cutoff.getEpochSecond(), false).values().stream()
+            .mapToLong(Long::longValue)
+            .sum();
   }
 
   private long sumMillis(Instant cutoff, Predicate<Run> filter) {

@@ -250,19 +250,21 @@ final class StatusService implements StatusSource {
 
   private ReplayQueueStatus describeQueue(ControllerState state) {
     Collection<Job> jobs = state.getJobs().listJobs();
-    List<Job> waiting = jobs.stream().filter(job -> !sources.leases().isLeased(job)).toList();
+    int runningCount = sources.leases().countRunningJobs(state);
     UntestedClasses untested = sources.admission().getUntestedClasses();
     return new ReplayQueueStatus(
-        waiting.size() + sources.admission().countReservations(),
-        jobs.size() - waiting.size(),
+        jobs.size() - runningCount + sources.admission().countReservations(),
+        runningCount,
         state.getJobs().getCompletedCount(),
         state.getJobs().getRejectedProofCount(),
         untested.getDeferredCount(),
         sources.counts().getShedClassCount(state),
         sources.nodes().countSlots(),
-        waiting.isEmpty()
-            ? 0
-            : Duration.between(waiting.get(0).enqueuedAt(), access.getTime()).toSeconds(),
+        jobs.stream()
+            .filter(job -> !sources.leases().isLeased(job))
+            .findFirst()
+            .map(oldest -> Duration.between(oldest.enqueuedAt(), access.getTime()).toSeconds())
+            .orElse(0L),
         state.getSignatures().getEvictedCount(),
         state.getSignatures().getEvictedUndecidedCount());
   }

@@ -1,17 +1,20 @@
 package io.raceproof.controller.state;
 
 import io.raceproof.controller.blob.BlobId;
+import io.raceproof.protocol.witness.ConflictHints;
 import io.raceproof.protocol.witness.Witness;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A replay that has no verdict yet.
  *
  * @param groupId the id of the signature or, for a {@link Priority#RERUN}, of the report
- * @param processCount an estimate of the number of processes that the replay starts
+ * @param processCount the number of processes in the traces, by which earlier releases schedule
  * @param contestedKey null for a rerun, and for a job from before format version 3
+ * @param untested whether its class had no replay when it was queued
  */
 public record Job(
     long id,
@@ -23,7 +26,28 @@ public record Job(
     List<String> services,
     int processCount,
     Instant enqueuedAt,
-    @Nullable String contestedKey) {
+    @Nullable String contestedKey,
+    ConflictHints hints,
+    boolean untested) {
+  /** Collectors offer a class's newest witness, and keep it for at least twice this long. */
+  private static final long EXPIRING_AGE_MILLIS = 30_000;
+
+  /** Format 3 stored neither {@code hints} nor {@code untested}. */
+  public Job {
+    hints = Objects.requireNonNullElse(hints, ConflictHints.NONE);
+    untested |= priority.isUntested();
+  }
+
+  /** Whether the class of {@code witness} has not recurred, so that a refusal may lose it. */
+  public static boolean isExpiring(Witness witness, Instant now) {
+    return now.toEpochMilli() - witness.endMicros() / 1000 >= EXPIRING_AGE_MILLIS;
+  }
+
+  /** Whether the job was admitted past the queue's limit, because its witness was expiring. */
+  boolean isInOverflow() {
+    return untested && isExpiring(witness, enqueuedAt);
+  }
+
   /** Returns a job that replays this one's candidate again. */
   Job toRetry(long retryId, Instant at) {
     return new Job(
@@ -36,7 +60,9 @@ public record Job(
         services,
         processCount,
         at,
-        contestedKey);
+        contestedKey,
+        hints,
+        untested);
   }
 
   Job withGroupId(String replacement) {
@@ -50,6 +76,8 @@ public record Job(
         services,
         processCount,
         enqueuedAt,
-        contestedKey);
+        contestedKey,
+        hints,
+        untested);
   }
 }

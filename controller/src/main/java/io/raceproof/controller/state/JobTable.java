@@ -2,14 +2,18 @@ package io.raceproof.controller.state;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The jobs without a verdict. Leases are not replicated, so a job outlives its worker and its
@@ -18,16 +22,49 @@ import java.util.TreeMap;
 @Stored
 public final class JobTable {
 
-  private final SortedMap<Long, Job> jobs = new TreeMap<>();
+  private final NavigableMap<Long, Job> jobs = new TreeMap<>();
   private final SortedMap<String, List<Long>> jobIdsByGroup = new TreeMap<>();
   private long lastJobId;
   private long completedCount;
   private long rejectedProofCount;
   private long shedClassCount;
 
+  /** Null until the first use, because a snapshot omits it. */
+  @JsonIgnore private @Nullable JobTotals totals;
+
   /** Returns the jobs, oldest first. */
   public Collection<Job> listJobs() {
     return Collections.unmodifiableCollection(jobs.values());
+  }
+
+  /** Returns the oldest {@code maxCount} jobs that were queued after {@code jobId}. */
+  public List<Job> listJobsAfter(long jobId, int maxCount) {
+    List<Job> later = new ArrayList<>();
+    // A stream of the view would first count all its elements.
+    for (Iterator<Job> iterator = jobs.tailMap(jobId, false).values().iterator();
+        iterator.hasNext() && later.size() < maxCount; ) {
+      later.add(iterator.next());
+    }
+    return later;
+  }
+
+  public JobTotals getTotals() {
+    if (totals == null) {
+      totals = JobTotals.EMPTY;
+      for (Job job : jobs.values()) {
+        totals = totals.withJob(job, 1);
+      }
+    }
+    return totals;
+  }
+
+  /** Returns how many signatures and reports have a job. */
+  int countGroups() {
+    return jobIdsByGroup.size();
+  }
+
+  boolean hasGroupJobs(String groupId) {
+    return jobIdsByGroup.containsKey(groupId);
   }
 
   public List<Job> listGroupJobs(String groupId) {
@@ -74,11 +111,13 @@ public final class JobTable {
   }
 
   void addJob(Job job) {
+    totals = getTotals().withJob(job, 1);
     jobs.put(job.id(), job);
     jobIdsByGroup.computeIfAbsent(job.groupId(), id -> new ArrayList<>()).add(job.id());
   }
 
   void removeJob(Job job) {
+    totals = getTotals().withJob(job, -1);
     jobs.remove(job.id());
     List<Long> groupJobIds = requireNonNull(jobIdsByGroup.get(job.groupId()));
     groupJobIds.remove(Long.valueOf(job.id()));

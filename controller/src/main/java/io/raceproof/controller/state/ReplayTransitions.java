@@ -3,6 +3,7 @@ package io.raceproof.controller.state;
 import io.raceproof.protocol.finding.Assessment;
 import io.raceproof.protocol.finding.FindingState;
 import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.witness.ConflictHints;
 import io.raceproof.protocol.witness.ConflictSummary;
 import io.raceproof.protocol.witness.Witness;
 import java.time.Instant;
@@ -82,7 +83,9 @@ final class ReplayTransitions {
             command.conflict().services(),
             command.conflict().processCount(),
             command.at(),
-            upgraded ? command.conflict().resources().stream().findFirst().orElse(null) : null);
+            upgraded ? command.conflict().resources().stream().findFirst().orElse(null) : null,
+            command.conflict().hints(),
+            history.getClassHistory(witness).isUntested());
 
     jobs.addJob(job);
     history.clearIncomplete(witness);
@@ -105,7 +108,9 @@ final class ReplayTransitions {
                 proof.get().services(),
                 proof.get().services().size(),
                 command.at(),
-                /* contestedKey= */ null));
+                /* contestedKey= */ null,
+                ConflictHints.NONE,
+                /* untested= */ false));
       }
     }
   }

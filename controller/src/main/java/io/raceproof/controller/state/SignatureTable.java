@@ -2,6 +2,7 @@ package io.raceproof.controller.state;
 
 import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.witness.ConflictHints;
 import io.raceproof.protocol.witness.ConflictSummary;
 import io.raceproof.protocol.witness.Signature;
 import io.raceproof.protocol.witness.Witness;
@@ -73,7 +74,8 @@ public final class SignatureTable {
                 new SignatureHistory(
                     new SignatureHistory.Identity(
                         id,
-                        new ConflictSummary("", List.of(), List.of(), 0, 0, 0, 0, List.of()),
+                        new ConflictSummary(
+                            "", List.of(), List.of(), 0, 0, 0, 0, List.of(), ConflictHints.NONE),
                         Instant.EPOCH,
                         false)));
   }

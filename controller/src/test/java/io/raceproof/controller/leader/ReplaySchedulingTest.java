@@ -86,23 +86,11 @@ class ReplaySchedulingTest {
   }
 
   @Test
-  void largeJobsLeaveSlotsForSmallJobsAndNewAnomalies() throws IOException {
+  void jobsOfDeepTracesUseEverySlot() throws IOException {
     submitLargeCandidate(createWitness(1, 1, Anomaly.NONE));
-    Witness waiting = createWitness(2, 1, Anomaly.NONE);
-    submitLargeCandidate(waiting);
-    ReplayJob running = leader.leaseJob();
-    assertThat(leader.leaseJob()).isNull();
+    submitLargeCandidate(createWitness(2, 1, Anomaly.NONE));
 
-    Witness small = createWitness(3, 1, Anomaly.NONE);
-    leader.submitWitness(small);
-    assertThat(leaseWitness()).isEqualTo(small);
-
-    leader.completeJob(running, REFUTED);
-    assertThat(leader.leaseJob().decodeCandidate().witness()).isEqualTo(waiting);
-
-    Witness anomaly = createAnomaly(4);
-    submitLargeCandidate(anomaly);
-    assertThat(leaseWitness()).isEqualTo(anomaly);
+    assertThat(List.of(leaseWitness(), leaseWitness())).doesNotHaveDuplicates();
   }
 
   private List<Witness> leaseOneRotation() throws IOException {

@@ -124,7 +124,7 @@ final class Samples {
                                         createResource(witness.signature().patternId()),
                                         AccessType.WRITE,
                                         ValueSummary.UNKNOWN,
-                                        ValueSummary.ofNumber(1))),
+                                        ValueSummary.ofNumber(id.traceId()))),
                                 List.of()))))
             .toList();
     return new Candidate(witness, traces, List.of(missing));

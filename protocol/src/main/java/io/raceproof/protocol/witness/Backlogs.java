@@ -10,7 +10,10 @@ import java.util.Map;
  */
 public final class Backlogs {
   /** The smallest backlog, in witnesses of one anomaly. */
-  private static final int MIN_WITNESS_COUNT = 128;
+  public static final int MIN_WITNESS_COUNT = 128;
+
+  /** A site with at most this many witnesses in the backlogs is rarely run code. */
+  public static final int MAX_RARE_SITE_COUNT = 15;
 
   /** {@code id} is a key hash, a pattern id or a site id. */
   private record Group(Anomaly anomaly, long id) {}
@@ -60,11 +63,17 @@ public final class Backlogs {
     if (!containsWitness(witness)) {
       return 0;
     }
-    int siteCount =
-        Math.max(
-            getCount(countsBySite, witness, witness.signature().firstSiteId()),
-            getCount(countsBySite, witness, witness.signature().secondSiteId()));
-    return 1 + Integer.SIZE - Integer.numberOfLeadingZeros(siteCount);
+    return 1 + Integer.SIZE - Integer.numberOfLeadingZeros(countSiteWitnesses(witness));
+  }
+
+  public boolean hasRareSites(Witness witness) {
+    return countSiteWitnesses(witness) <= MAX_RARE_SITE_COUNT;
+  }
+
+  private int countSiteWitnesses(Witness witness) {
+    return Math.max(
+        getCount(countsBySite, witness, witness.signature().firstSiteId()),
+        getCount(countsBySite, witness, witness.signature().secondSiteId()));
   }
 
   private boolean hasKeyBacklog(Witness witness) {

@@ -31,13 +31,15 @@ public record ConflictSummary(
     long buildId,
     long endpointPairId,
     int processCount,
-    List<Site> sites) {
+    List<Site> sites,
+    ConflictHints hints) {
   private static final int MAX_RESOURCES = 8;
   private static final int MAX_FRAMES = 5;
 
-  /** Release 0.1.0 stored no {@code sites}. */
+  /** Release 0.1.0 stored no {@code sites}, and state format 3 no {@code hints}. */
   public ConflictSummary {
     sites = Objects.requireNonNullElse(sites, List.of());
+    hints = Objects.requireNonNullElse(hints, ConflictHints.NONE);
   }
 
   public static ConflictSummary of(Candidate candidate) {
@@ -111,17 +113,15 @@ public record ConflictSummary(
         buildId,
         endpointPairId,
         (int) processCount,
-        sites);
+        sites,
+        ConflictHints.of(candidate, events));
   }
 
   private static long hashLineage(Event event) {
     Site site = event.site();
-    String methods =
-        site.frames().stream()
-            .map(frame -> frame.className() + "." + frame.methodName())
-            .collect(Collectors.joining(" "));
     return Hashing.combineHashes(
         event.task().rootEndpointId(),
-        Hashing.hashText(site.service() + " " + site.endpoint() + " " + methods));
+        Hashing.hashText(
+            site.service() + " " + site.endpoint() + " " + ConflictHints.listMethods(site)));
   }
 }

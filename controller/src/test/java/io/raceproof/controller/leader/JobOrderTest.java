@@ -1,0 +1,262 @@
+package io.raceproof.controller.leader;
+
+import static io.raceproof.controller.leader.Samples.REFUTED;
+import static io.raceproof.controller.leader.Samples.createAnomaly;
+import static io.raceproof.controller.leader.Samples.createWitness;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raceproof.controller.state.JobTotals;
+import io.raceproof.protocol.cluster.CandidateSink;
+import io.raceproof.protocol.cluster.FindingStore;
+import io.raceproof.protocol.cluster.PackedCandidate;
+import io.raceproof.protocol.cluster.ReplayJob;
+import io.raceproof.protocol.cluster.ReplayQueue;
+import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.witness.Anomaly;
+import io.raceproof.protocol.witness.ConflictHints;
+import io.raceproof.protocol.witness.ConflictSummary;
+import io.raceproof.protocol.witness.Signature;
+import io.raceproof.protocol.witness.Witness;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Hints, what verdicts teach about other jobs, fairness and placement. */
+class JobOrderTest {
+  private static final ConflictHints LIKELY_HARMLESS = new ConflictHints(1, true);
+
+  private final TestLeader leader = new TestLeader();
+
+  @ParameterizedTest
+  @EnumSource(Anomaly.class)
+  void bugPrecedesHundredsOfLikelyHarmlessAnomalies(Anomaly anomaly) throws IOException {
+    for (int signature = 1; signature <= 100; signature++) {
+      submitJob(createAnomaly(signature), Samples.SERVICE, LIKELY_HARMLESS);
+      submitJob(createWitness(signature, 2, Anomaly.NONE), Samples.SERVICE, LIKELY_HARMLESS);
+    }
+    Witness bug = createWitness(1000, 1, anomaly);
+    submitJob(bug, Samples.SERVICE, ConflictHints.NONE);
+
+    assertThat(refuteJob()).isEqualTo(bug);
+  }
+
+  @Test
+  void likelyHarmlessJobsGetAShareOfTheLeases() throws IOException {
+    Witness harmless = createAnomaly(1);
+    submitJob(harmless, Samples.SERVICE, LIKELY_HARMLESS);
+    for (int signature = 2; signature < 50; signature++) {
+      submitJob(createWitness(signature, 1, Anomaly.NONE), Samples.SERVICE, ConflictHints.NONE);
+    }
+
+    assertThat(refuteJobs(7)).endsWith(harmless);
+  }
+
+  @Test
+  void likelyHarmlessJobsLeaveAQuarterOfTheSlotsFree() throws IOException {
+    leader.reportWorker(TestLeader.WORKER, 1);
+    leader.reportWorker("second", 1);
+    for (int signature = 1; signature <= 10; signature++) {
+      submitJob(createAnomaly(signature), Samples.SERVICE, LIKELY_HARMLESS);
+    }
+    ReplayJob first = leader.leaseJob();
+    assertThat(Stream.of(leader.leaseJob(), leader.leaseJob())).doesNotContainNull();
+    assertThat(leader.leaseJob()).isNull();
+
+    Witness bug = createAnomaly(100);
+    submitJob(bug, Samples.SERVICE, ConflictHints.NONE);
+    assertThat(refuteJob()).isEqualTo(bug);
+    leader.completeJob(first, REFUTED);
+    assertThat(leader.leaseJob()).isNotNull();
+  }
+
+  @Test
+  void proofOverridesTheHintForItsCode() throws IOException {
+    submitJob(createAnomaly(1), Samples.SERVICE, LIKELY_HARMLESS);
+    leader.completeJob(leader.leaseJob(), Samples.createConfirmed("cause"));
+    submitJob(createWitness(2, 1, Anomaly.NONE), Samples.SERVICE, ConflictHints.NONE);
+    Witness sameCode = createAnomaly(3);
+    submitJob(sameCode, "other", LIKELY_HARMLESS);
+
+    assertThat(refuteJob()).isEqualTo(sameCode);
+  }
+
+  @Test
+  void refutationsOfSharedCodeDemoteItsAnomaliesInOtherServices() throws IOException {
+    for (int signature = 1; signature <= 40; signature++) {
+      submitJob(createAnomaly(signature), "service-" + signature, new ConflictHints(7, false));
+    }
+    Witness bug = createWitness(100, 1, Anomaly.NONE);
+    submitJob(bug, Samples.SERVICE, new ConflictHints(8, false));
+
+    assertThat(refuteJobs(4)).endsWith(bug);
+  }
+
+  @Test
+  void everySiteOfAKeyIsReplayedBeforeMostOfItsPairs() throws IOException {
+    int siteCount = 14;
+    for (int first = 0; first < siteCount; first++) {
+      for (int second = first + 1; second < siteCount; second++) {
+        Witness base = createWitness(1, 1, Anomaly.NONE);
+        submitJob(
+            new Witness(
+                Signature.of(1, first, second),
+                1,
+                Anomaly.NONE,
+                base.keyHash(),
+                base.first(),
+                base.second(),
+                List.of(),
+                0,
+                0),
+            Samples.SERVICE,
+            ConflictHints.NONE);
+      }
+    }
+
+    assertThat(
+            refuteJobs(siteCount / 2).stream()
+                .map(Witness::signature)
+                .flatMap(signature -> Stream.of(signature.firstSiteId(), signature.secondSiteId())))
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void endlessNewAnomaliesDoNotStarveAnOldJob() throws IOException {
+    Witness old = createWitness(1, 1, Anomaly.NONE);
+    submitJob(old, Samples.SERVICE, LIKELY_HARMLESS);
+    leader.advanceSeconds((int) JobSelector.OVERDUE_WAIT.toSeconds());
+    for (int signature = 2; signature < 100; signature++) {
+      submitJob(createAnomaly(signature), Samples.SERVICE, ConflictHints.NONE);
+    }
+
+    assertThat(refuteJobs(JobSelector.LEASES_PER_OVERDUE_JOB)).endsWith(old);
+  }
+
+  @Test
+  void newClassPrecedesTheRetriesAfterADeployment() throws IOException {
+    leader.reportWorker(TestLeader.WORKER, 1);
+    for (int signature = 1; signature <= 10; signature++) {
+      leader.replayWitness(createAnomaly(signature), new Verdict.Inconclusive("no start", ""));
+    }
+    leader.startTerm();
+    leader.reportWorker(TestLeader.WORKER, 2);
+    leader.advanceSeconds(2);
+    assertThat(leader.state.getJobs().listJobs()).hasSize(10);
+    Witness bug = createWitness(100, 1, Anomaly.NONE);
+    leader.submitWitness(bug);
+
+    assertThat(refuteJob()).isEqualTo(bug);
+  }
+
+  @Test
+  void workerMostlyGetsItsWarmServiceButNotOnlyThat() throws IOException {
+    for (int signature = 1; signature <= 100; signature++) {
+      submitJob(
+          createWitness(signature, 1, Anomaly.NONE),
+          signature > 80 ? "warm" : "cold",
+          ConflictHints.NONE);
+    }
+
+    assertThat(refuteJobs(16, "warm"))
+        .filteredOn(witness -> witness.signature().patternId() > 80)
+        .hasSize(14);
+  }
+
+  @Test
+  void newJobBrieflyWaitsForAnIdleWorkerThatHasItsServiceRunning() throws IOException {
+    ReplayQueue queue = leader.getService(ReplayQueue.class);
+    assertThat(queue.leaseJob("warm", Set.of(Samples.SERVICE))).isNull();
+    leader.submitWitness(createAnomaly(1));
+    leader.submitWitness(createAnomaly(2));
+
+    assertThat(queue.leaseJob("cold", Set.of())).isNull();
+    assertThat(queue.leaseJob("warm", Set.of(Samples.SERVICE))).isNotNull();
+    leader.now = leader.now.plus(IdleWorkers.MAX_WAIT);
+    assertThat(queue.leaseJob("cold", Set.of())).isNotNull();
+  }
+
+  /** Leases expire, leaders change and findings are deleted while the queue drains. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void everyJobOfARandomQueueIsLeased(long seed) throws IOException {
+    Random random = new Random(seed);
+    List<ReplayJob> running = new ArrayList<>();
+    for (int step = 0; step < 3000; step++) {
+      int action = random.nextInt(100);
+      if (action < 50) {
+        submitJob(
+            createWitness(
+                random.nextInt(300),
+                random.nextInt(3),
+                List.of(Anomaly.values()).get(random.nextInt(4))),
+            "service-" + random.nextInt(5),
+            new ConflictHints(random.nextInt(9), random.nextBoolean()));
+      } else if (action < 75) {
+        Optional.ofNullable(leader.leaseJob("service-1")).ifPresent(running::add);
+      } else if (action < 95 && !running.isEmpty()) {
+        leader.completeJob(running.remove(random.nextInt(running.size())), REFUTED);
+      } else if (action < 98) {
+        leader.reportWorker(TestLeader.WORKER, 1);
+        leader.advanceSeconds(3);
+      } else if (action == 98) {
+        leader.startTerm();
+      } else {
+        leader.getService(FindingStore.class).deleteFinding(leader.listFindings().get(0).id());
+      }
+    }
+    assertThat(leader.state.getJobs().listJobs()).hasSizeGreaterThan(200);
+    leader.advanceSeconds(600);
+
+    for (ReplayJob job = leader.leaseJob(); job != null; job = leader.leaseJob()) {
+      leader.completeJob(job, REFUTED);
+    }
+
+    assertThat(leader.state.getJobs().listJobs()).isEmpty();
+    assertThat(leader.state.getJobs().getTotals()).isEqualTo(new JobTotals(0, 0, 0, 0, 0, 0));
+  }
+
+  private void submitJob(Witness witness, String service, ConflictHints hints) throws IOException {
+    PackedCandidate packed =
+        PackedCandidate.of(Samples.createCandidate(witness, service, "build-1"));
+    ConflictSummary conflict = packed.conflict();
+    leader
+        .getService(CandidateSink.class)
+        .submitCandidate(
+            new PackedCandidate(
+                witness,
+                new ConflictSummary(
+                    conflict.summary(),
+                    conflict.resources(),
+                    conflict.services(),
+                    conflict.lineageId(),
+                    conflict.buildId(),
+                    conflict.endpointPairId(),
+                    conflict.processCount(),
+                    conflict.sites(),
+                    hints),
+                List.of(),
+                packed.compressed()));
+  }
+
+  private Witness refuteJob() throws IOException {
+    return refuteJobs(1).get(0);
+  }
+
+  private List<Witness> refuteJobs(int jobCount, String... warmServices) throws IOException {
+    List<Witness> witnesses = new ArrayList<>();
+    while (witnesses.size() < jobCount) {
+      ReplayJob job = leader.leaseJob(warmServices);
+      leader.completeJob(job, REFUTED);
+      witnesses.add(job.decodeCandidate().witness());
+    }
+    return witnesses;
+  }
+}
