@@ -27,6 +27,7 @@
     <module>invariant</module>
     <module>oracle</module>
     <module>checker</module>
+    <module>images</module>
     <module>sandbox</module>
     <module>replay</module>
     <module>controller</module>
@@ -104,6 +105,11 @@
       <dependency>
         <groupId>io.raceproof</groupId>
         <artifactId>raceproof-checker</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.raceproof</groupId>
+        <artifactId>raceproof-images</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

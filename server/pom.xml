@@ -22,6 +22,10 @@
     </dependency>
     <dependency>
       <groupId>io.raceproof</groupId>
+      <artifactId>raceproof-images</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.raceproof</groupId>
       <artifactId>raceproof-replay</artifactId>
     </dependency>
     <dependency>

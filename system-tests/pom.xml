@@ -18,6 +18,10 @@
     </dependency>
     <dependency>
       <groupId>io.raceproof</groupId>
+      <artifactId>raceproof-test-support</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.raceproof</groupId>
       <artifactId>raceproof-emitter</artifactId>
     </dependency>
     <dependency>

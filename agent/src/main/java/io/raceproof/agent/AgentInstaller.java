@@ -14,6 +14,7 @@ import io.raceproof.agent.weave.Weaver;
 import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.gate.ReplayEnvironment;
+import io.raceproof.protocol.image.BuildId;
 import io.raceproof.redaction.Redactor;
 import java.io.IOException;
 import java.lang.instrument.Instrumentation;
@@ -49,14 +50,13 @@ public final class AgentInstaller {
     }
     AgentSettings.checkSwitches();
     String instanceId = AgentSettings.getInstanceId();
-    Origin origin =
-        new Origin(
-            generateEmitterId(instanceId),
-            service,
-            instanceId,
-            BuildDigest.computeDigest(System.getProperty("java.class.path", "")));
-    List<Hook> hooks = new ArrayList<>(Hooks.ALL);
     String replayEnvironment = System.getenv(ReplayEnvironment.VARIABLE);
+    BuildId build =
+        new BuildId(
+            BuildDigest.computeDigest(System.getProperty("java.class.path", "")),
+            replayEnvironment == null ? AgentSettings.getImageQualifier() : "");
+    Origin origin = new Origin(generateEmitterId(instanceId), service, instanceId, build.format());
+    List<Hook> hooks = new ArrayList<>(Hooks.ALL);
     if (replayEnvironment == null) {
       JdkInternals.openPackages(
           instrumentation, "java.net", "java.util.concurrent", "sun.net.www", "sun.nio.ch");

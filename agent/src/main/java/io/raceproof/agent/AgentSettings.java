@@ -1,6 +1,7 @@
 package io.raceproof.agent;
 
 import io.raceproof.agent.util.AgentLog;
+import io.raceproof.protocol.image.BuildId;
 import io.raceproof.protocol.io.StreamFiles;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -26,6 +27,11 @@ public final class AgentSettings {
   static String getInstanceId() {
     String instanceId = getOption("instance");
     return instanceId == null ? readHostName() + "/" + ProcessHandle.current().pid() : instanceId;
+  }
+
+  /** Returns the tag or digest of this process's image, or an empty string. */
+  static String getImageQualifier() {
+    return BuildId.findQualifier(Objects.requireNonNullElse(getOption("image"), ""));
   }
 
   public static List<String> getCollectors() {

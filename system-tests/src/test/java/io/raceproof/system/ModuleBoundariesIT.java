@@ -49,6 +49,7 @@ class ModuleBoundariesIT {
           Map.entry("invariant", List.of("protocol", "payload")),
           Map.entry("oracle", List.of("protocol", "payload", "invariant")),
           Map.entry("checker", List.of("protocol", "payload", "invariant")),
+          Map.entry("images", List.of("protocol")),
           Map.entry("sandbox", STORE_DEPENDENCIES),
           Map.entry(
               "replay",
@@ -77,6 +78,7 @@ class ModuleBoundariesIT {
                   "invariant",
                   "oracle",
                   "checker",
+                  "images",
                   "sandbox",
                   "replay")));
   private static final JavaClasses CLASSES =

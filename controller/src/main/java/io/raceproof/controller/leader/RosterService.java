@@ -5,6 +5,7 @@ import io.raceproof.controller.state.ControllerState;
 import io.raceproof.controller.state.EpochMicros;
 import io.raceproof.controller.state.StateCommand;
 import io.raceproof.protocol.cluster.EmitterProgress;
+import io.raceproof.protocol.cluster.EmitterRegistration;
 import io.raceproof.protocol.cluster.EmitterRoster;
 import io.raceproof.protocol.cluster.Retirement;
 import io.raceproof.protocol.cluster.RosterEntry;
@@ -14,10 +15,13 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Retires emitters on the word of an operator or an orchestrator. */
 final class RosterService implements EmitterRoster {
@@ -72,6 +76,23 @@ final class RosterService implements EmitterRoster {
                     coverage.getClusterTime().minus(StatusService.SILENCE_THRESHOLD),
                     origin -> emitterIds.contains(EmitterStatus.formatId(origin.emitterId())))),
         Retirement.Cause.ORCHESTRATOR);
+  }
+
+  @Override
+  public Map<String, List<String>> listLiveBuilds() throws IOException {
+    List<RosterEntry> entries =
+        access.callLocked(state -> List.copyOf(state.getRoster().listEntries()));
+    return entries.stream()
+        .filter(entry -> entry.getState() == RosterEntry.State.LIVE)
+        .map(RosterEntry::registration)
+        .sorted(Comparator.comparingLong(EmitterRegistration::startMicros))
+        .map(
+            registration ->
+                Map.entry(registration.origin().service(), registration.origin().buildDigest()))
+        .distinct()
+        .collect(
+            Collectors.groupingBy(
+                Map.Entry::getKey, Collectors.mapping(Map.Entry::getValue, Collectors.toList())));
   }
 
   /** Returns the live emitters that have ended and neither started nor sealed after {@code at}. */

@@ -3,6 +3,7 @@ package io.raceproof.protocol.cluster;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -23,4 +24,7 @@ public interface EmitterRoster {
    * orchestrator's evidence that their processes have ended.
    */
   List<String> retireEndedEmitters(Set<String> emitterIds) throws IOException;
+
+  /** Lists by service the build digests of the live emitters, in the order of their first start. */
+  Map<String, List<String>> listLiveBuilds() throws IOException;
 }

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * A harm that a replay reproduced: the content of a report, and the schedule that a rerun follows.
  *
  * @param explanation null, like {@code certificate}, in a proof that release 0.1.0 stored
- * @param liveServices the processes whose real builds ran
+ * @param liveServices the processes whose real builds ran, each with the digest of its image, if
+ *     any
  * @param borrowedEvents the reads and calls that the replay needed beyond its candidate's traces
  * @param readerExamples the readers that the replay consulted
  * @param redacted false if the runs and texts may hold secrets, as those of earlier releases do
@@ -103,6 +104,24 @@ public record Proof(
         interleaved,
         references,
         liveServices,
+        stubbedCalls,
+        borrowedEvents,
+        readerExamples,
+        redacted,
+        assessment);
+  }
+
+  public Proof withLiveServices(List<Origin> replacement) {
+    return new Proof(
+        diagnosis,
+        explanation,
+        certificate,
+        evidence,
+        actors,
+        schedule,
+        interleaved,
+        references,
+        replacement,
         stubbedCalls,
         borrowedEvents,
         readerExamples,

@@ -6,6 +6,7 @@ import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.finding.Bundle;
 import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.image.UnpackedImage;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.replay.proof.ProvenCauses;
 import io.raceproof.sandbox.archive.ClassArchive;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(HostRequest.RerunBundle.class),
   @JsonSubTypes.Type(HostRequest.CheckService.class),
   @JsonSubTypes.Type(HostRequest.SupplyReaders.class),
+  @JsonSubTypes.Type(HostRequest.SupplyImage.class),
   @JsonSubTypes.Type(HostRequest.SetArchives.class)
 })
 public sealed interface HostRequest {
@@ -38,10 +40,18 @@ public sealed interface HostRequest {
   record ProveCandidate(Candidate candidate, Declarations declarations, ProvenCauses provenCauses)
       implements HostRequest {}
 
-  record RerunBundle(Bundle bundle, Declarations declarations) implements HostRequest {}
+  /**
+   * {@code recordedServices} run the bundle's builds, and the others the catalog's current ones.
+   */
+  record RerunBundle(Bundle bundle, Declarations declarations, Set<String> recordedServices)
+      implements HostRequest {}
 
   /** Answers a {@link HostMessage.ReaderQuery}. */
   record SupplyReaders(List<Trace> traces, Verdict.@Nullable Inconclusive failure)
+      implements HostRequest {}
+
+  /** Answers a {@link HostMessage.ImageQuery}. */
+  record SupplyImage(@Nullable UnpackedImage image, Verdict.@Nullable Inconclusive failure)
       implements HostRequest {}
 
   record CheckService(String service) implements HostRequest {}

@@ -14,6 +14,8 @@ import io.raceproof.replay.proof.ProvenCauses;
 import io.raceproof.replay.proof.Prover;
 import io.raceproof.replay.redact.OutputRedactor;
 import io.raceproof.replay.redact.TokenAliases;
+import io.raceproof.sandbox.build.BuildSelector;
+import io.raceproof.sandbox.build.ImageLocks;
 import io.raceproof.sandbox.testbed.ClassSharing;
 import io.raceproof.sandbox.testbed.LocalTestbed;
 import io.raceproof.sandbox.testbed.ProcessPool;
@@ -55,20 +57,25 @@ public final class SandboxHost {
   private final StoreSet stores;
   private final LocalTestbed testbed;
 
+  private final ImageLocks imageLocks;
+  private final BuildSelector builds;
   private final ReaderSource workerReaders;
   private final Map<String, ServiceEntry> catalog;
 
   /** Knows the secrets of the current job. */
   private volatile OutputRedactor redactor;
 
-  private SandboxHost(TestbedSettings settings, ReaderSource workerReaders) throws IOException {
-    this.workerReaders = workerReaders;
+  private SandboxHost(TestbedSettings settings, WorkerQueries worker) throws IOException {
+    workerReaders = worker;
+    imageLocks = new ImageLocks(worker);
+    builds = new BuildSelector(settings.catalog(), imageLocks);
     catalog = settings.catalog();
     redactor = new OutputRedactor(catalog, List.of());
     stores =
         new StoreSet(
-            new StoreEnvironment(Path.of(settings.scratchDirectory()), settings.catalog()));
-    testbed = new LocalTestbed(settings, stores, workerReaders);
+            new StoreEnvironment(
+                Path.of(settings.scratchDirectory()), settings.catalog(), builds::listClassPaths));
+    testbed = new LocalTestbed(settings, stores, workerReaders, builds);
     stores.setRouteListener(testbed.getRouter()::addRoute);
   }
 
@@ -83,7 +90,7 @@ public final class SandboxHost {
     Thread reader = new Thread(() -> readRequests(pipe, requests), "host-requests");
     reader.setUncaughtExceptionHandler(SandboxHost::exitWithFailure);
     reader.start();
-    SandboxHost host = new SandboxHost(settings, new WorkerReaders(pipe, requests));
+    SandboxHost host = new SandboxHost(settings, new WorkerQueries(pipe, requests));
     host.redactOutput();
     pipe.writeMessage(host.createReply(null, null));
     var unused =
@@ -98,7 +105,9 @@ public final class SandboxHost {
     while (true) {
       HostRequest request = requests.take();
       host.testbed.getProcessPool().beginJob();
+      host.builds.beginJob(RecordedBuilds.listBuilds(request));
       HostReply reply = host.serveRequest(request);
+      host.imageLocks.retainImages(host.testbed.getProcessPool().listRunningImages());
       if (host.testbed.getProcessPool().hasKilledProcess() || host.stores.hasExitedServer()) {
         // Any verdict may be the kill's effect, so the worker must see the whole sandbox as killed.
         System.exit(ProcessTrees.SIGKILL_STATUS);
@@ -197,7 +206,9 @@ public final class SandboxHost {
     Candidate minimized = confirmed.minimizedCandidate();
     return new Verdict.Reproduced(
         OutputRedactor.redactProof(
-            catalog, minimized == null ? candidate : minimized, confirmed.proof()),
+            catalog,
+            minimized == null ? candidate : minimized,
+            RecordedBuilds.addImageDigests(confirmed.proof(), builds)),
         minimized);
   }
 

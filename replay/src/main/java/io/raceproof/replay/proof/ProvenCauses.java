@@ -4,6 +4,7 @@ import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.finding.Diagnosis;
 import io.raceproof.protocol.finding.Proof;
+import io.raceproof.protocol.image.BuildId;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
@@ -43,7 +44,12 @@ public record ProvenCauses(List<Long> hashes) {
   }
 
   private static Stream<Long> hashCauses(Diagnosis diagnosis, Collection<Origin> origins) {
-    List<String> digests = origins.stream().map(Origin::buildDigest).distinct().sorted().toList();
+    List<String> digests =
+        origins.stream()
+            .map(origin -> BuildId.parse(origin.buildDigest()).classDigest())
+            .distinct()
+            .sorted()
+            .toList();
     return diagnosis.rootCauses().stream()
         .map(cause -> Hashing.hashText(cause + " " + diagnosis.harm() + digests));
   }

@@ -8,6 +8,7 @@ import io.raceproof.protocol.finding.Certificate;
 import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.image.BuildId;
 import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.ReaderSource;
@@ -328,7 +329,9 @@ public final class Prover {
       for (Origin origin :
           options.recordedBuild() ? plan.liveSet().getOrigins() : Set.<Origin>of()) {
         if (!origin.buildDigest().isEmpty()
-            && !testbed.getBuildDigest(origin).equals(origin.buildDigest())) {
+            && !testbed
+                .getBuildDigest(origin)
+                .equals(BuildId.parse(origin.buildDigest()).classDigest())) {
           throw new SandboxException(
               "The catalog's build of "
                   + origin.service()
@@ -336,7 +339,7 @@ public final class Prover {
                   + testbed.getBuildDigest(origin)
                   + ", but production ran "
                   + origin.buildDigest(),
-              "point services." + origin.service() + ".command at the deployed build");
+              "point services." + origin.service() + ".command or image at the deployed build");
         }
       }
       Optional<CheckedCounter> counter = CheckedCounter.find(plan);

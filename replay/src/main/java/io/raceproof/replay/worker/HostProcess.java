@@ -2,6 +2,7 @@ package io.raceproof.replay.worker;
 
 import io.raceproof.protocol.config.ServiceEntry;
 import io.raceproof.protocol.finding.SandboxException;
+import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.io.Directories;
 import io.raceproof.protocol.io.JdkTools;
 import io.raceproof.protocol.io.PrivateFiles;
@@ -52,6 +53,7 @@ final class HostProcess implements AutoCloseable {
   private static final String PRIVATE_DIRECTORY = "/run";
 
   private final Map<String, ServiceEntry> catalog;
+  private final WorkerImages images;
   private final BuildFingerprints builds;
   private final Map<String, Long> startFingerprints;
   private final long startSchemaHash;
@@ -71,6 +73,7 @@ final class HostProcess implements AutoCloseable {
 
   private Map<String, ClassArchive> sentArchives = Map.of();
   private int storeCount;
+  private @Nullable String registryFailure;
 
   /** Returns once the host has sent an empty reply to its settings. */
   HostProcess(
@@ -84,6 +87,7 @@ final class HostProcess implements AutoCloseable {
     startSchemaHash = builds.hashSchemas(catalog.values());
     this.archives = archives;
     this.catalog = catalog;
+    images = new WorkerImages(options.images(), catalog);
     boolean isolated = options.isolation() != Isolation.NONE;
     temporaryDirectory = isolated ? null : Files.createTempDirectory("raceproof-");
     List<Path> classPath = splitPathList(System.getProperty("java.class.path"));
@@ -105,7 +109,7 @@ final class HostProcess implements AutoCloseable {
               catalog,
               options.agentJar().toString(),
               temporaryDirectory == null ? PRIVATE_DIRECTORY : temporaryDirectory.toString(),
-              isolated,
+              options.isolation(),
               options.getSlotMemoryBytes()));
       pipe.readMessage(HostReply.class);
     } catch (IOException e) {
@@ -131,20 +135,39 @@ final class HostProcess implements AutoCloseable {
   private HostReply exchangeMessages(HostRequest request, ReaderSource readers) throws IOException {
     pipe.writeMessage(request);
     HostMessage message = pipe.readMessage(HostMessage.class);
-    while (message instanceof HostMessage.ReaderQuery query) {
-      try {
-        pipe.writeMessage(new HostRequest.SupplyReaders(readers.findReaders(query.keys()), null));
-      } catch (SandboxException e) {
-        pipe.writeMessage(new HostRequest.SupplyReaders(List.of(), e.toVerdict()));
-      }
+    while (!(message instanceof HostReply reply)) {
+      pipe.writeMessage(answerQuery(message, readers));
       message = pipe.readMessage(HostMessage.class);
     }
-    HostReply reply = (HostReply) message;
     warmServices = reply.warmServices();
     usedServices.addAll(warmServices);
     reply.buildPaths().forEach(path -> realPaths.computeIfAbsent(path, HostProcess::findRealPath));
     storeCount = reply.storeCount();
     return reply;
+  }
+
+  private HostRequest answerQuery(HostMessage query, ReaderSource readers) {
+    if (query instanceof HostMessage.ImageQuery imageQuery) {
+      HostRequest.SupplyImage answer = images.answerQuery(imageQuery.image());
+      Verdict.Inconclusive failure = answer.failure();
+      if (failure != null && failure.remedy().equals(WorkerImages.REGISTRY_REMEDY)) {
+        registryFailure = failure.reason();
+      }
+      return answer;
+    }
+    try {
+      return new HostRequest.SupplyReaders(
+          readers.findReaders(((HostMessage.ReaderQuery) query).keys()), null);
+    } catch (SandboxException e) {
+      return new HostRequest.SupplyReaders(List.of(), e.toVerdict());
+    }
+  }
+
+  /** Returns why a pull has failed since the previous call, if a later one may succeed. */
+  Optional<String> takeRegistryFailure() {
+    Optional<String> failure = Optional.ofNullable(registryFailure);
+    registryFailure = null;
+    return failure;
   }
 
   /** Warm services hold connections to the private stores, so only a new host stops unused ones. */
@@ -253,7 +276,8 @@ final class HostProcess implements AutoCloseable {
     if (archives != null) {
       exemptPaths.add(PrivateFiles.createDirectory(archives.getDirectory()));
     }
-    return new PrivatePaths(options.privatePaths().get(), exemptPaths);
+    return new PrivatePaths(
+        options.privatePaths().get(), exemptPaths, images.createSharedDirectories());
   }
 
   private Set<Path> listVisiblePaths(SandboxOptions options, List<Path> classPath) {
@@ -267,9 +291,11 @@ final class HostProcess implements AutoCloseable {
     for (String variable : List.of("PATH", "HOME", "JAVA_HOME")) {
       paths.addAll(splitPathList(System.getenv().getOrDefault(variable, "/usr")));
     }
-    for (ServiceEntry entry : catalog.values()) {
-      paths.add(Path.of(entry.workingDirectory()));
-      paths.addAll(CatalogPaths.listPaths(entry));
+    for (ServiceEntry service : catalog.values()) {
+      for (ServiceEntry entry : service.listBuilds()) {
+        paths.add(Path.of(entry.workingDirectory()));
+        paths.addAll(CatalogPaths.listPaths(entry));
+      }
     }
     return paths;
   }

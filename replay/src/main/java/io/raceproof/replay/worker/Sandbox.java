@@ -20,6 +20,7 @@ import io.raceproof.sandbox.testbed.ServiceCheck;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -80,15 +81,31 @@ public final class Sandbox implements AutoCloseable {
 
   /** Runs the schedule of {@code bundle} on the builds that the catalog names. */
   public Verdict rerunBundle(Bundle bundle, Configuration configuration) {
-    return rerunBundle(
-        bundle, configuration, ReaderExamples.toSource(bundle.proof().readerExamples()));
+    return rerunBundle(bundle, configuration, Set.of());
   }
 
-  Verdict rerunBundle(Bundle bundle, Configuration configuration, ReaderSource readers) {
+  /** As above, but {@code recordedServices} run the builds that {@code bundle} names. */
+  public Verdict rerunBundle(
+      Bundle bundle, Configuration configuration, Set<String> recordedServices) {
+    return rerunBundle(
+        bundle,
+        configuration,
+        ReaderExamples.toSource(bundle.proof().readerExamples()),
+        recordedServices);
+  }
+
+  Verdict rerunBundle(
+      Bundle bundle,
+      Configuration configuration,
+      ReaderSource readers,
+      Set<String> recordedServices) {
     Declarations declarations = configuration.declarations().withFallback(getDeclarations(bundle));
     Function<Declarations, Verdict> rerun =
         applied ->
-            requestVerdict(new HostRequest.RerunBundle(bundle, applied), configuration, readers);
+            requestVerdict(
+                new HostRequest.RerunBundle(bundle, applied, recordedServices),
+                configuration,
+                readers);
     return bundle.proof().certificate() == null
         ? UncertifiedRerun.decideVerdict(bundle.proof().diagnosis(), declarations, rerun)
         : rerun.apply(declarations);
@@ -128,6 +145,17 @@ public final class Sandbox implements AutoCloseable {
     return lastRequestKilled;
   }
 
+  /**
+   * Throws if a pull failed for a reason that may pass, so that the last verdict is not the race's.
+   */
+  void checkPulls() throws IOException {
+    HostProcess current = host;
+    Optional<String> failure = current == null ? Optional.empty() : current.takeRegistryFailure();
+    if (failure.isPresent()) {
+      throw new IOException(failure.get());
+    }
+  }
+
   /** Whether the last start of the host failed, so that the last verdict is not the race's. */
   boolean hasStartFailed() {
     return startFailed;
@@ -158,6 +186,7 @@ public final class Sandbox implements AutoCloseable {
   private HostReply sendRequest(
       HostRequest request, Configuration configuration, ReaderSource readers) {
     lastRequestKilled = false;
+    new WorkerImages(options.images(), configuration.services()).pullImages(request);
     HostProcess current = ensureHost(configuration, request.listServices());
     long timeoutNanos = options.jobTimeout().toNanos();
     long startNanos = System.nanoTime();

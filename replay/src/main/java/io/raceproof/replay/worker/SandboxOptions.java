@@ -2,6 +2,7 @@ package io.raceproof.replay.worker;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.raceproof.protocol.config.ServiceEntry;
+import io.raceproof.protocol.image.ImageStore;
 import io.raceproof.sandbox.isolation.Isolation;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -9,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a machine runs sandboxes.
@@ -17,6 +19,7 @@ import java.util.function.Supplier;
  * @param mayRunUnisolated must accept every catalog entry for any to run when {@code isolation} is
  *     {@code NONE}, because a service can then reach the network and the host's files
  * @param privatePaths lists the files and directories that a new sandbox must not read
+ * @param images null if no catalog entry may name an image
  */
 public record SandboxOptions(
     int slotCount,
@@ -24,7 +27,8 @@ public record SandboxOptions(
     Isolation isolation,
     Predicate<ServiceEntry> mayRunUnisolated,
     Duration jobTimeout,
-    Supplier<List<Path>> privatePaths) {
+    Supplier<List<Path>> privatePaths,
+    @Nullable ImageStore images) {
   private static final int CORES_PER_SLOT = 2;
   private static final long MIN_SLOT_MEMORY_BYTES = 3L << 30;
 
@@ -46,30 +50,38 @@ public record SandboxOptions(
         Isolation.detectAvailable(),
         entry -> false,
         Duration.ofMinutes(4),
-        List::of);
+        List::of,
+        null);
   }
 
   public SandboxOptions withSlotCount(int count) {
     return new SandboxOptions(
-        count, agentJar, isolation, mayRunUnisolated, jobTimeout, privatePaths);
+        count, agentJar, isolation, mayRunUnisolated, jobTimeout, privatePaths, images);
   }
 
   public SandboxOptions withIsolation(Isolation kind) {
     return new SandboxOptions(
-        slotCount, agentJar, kind, mayRunUnisolated, jobTimeout, privatePaths);
+        slotCount, agentJar, kind, mayRunUnisolated, jobTimeout, privatePaths, images);
   }
 
   public SandboxOptions withUnisolatedFallback(Predicate<ServiceEntry> filter) {
-    return new SandboxOptions(slotCount, agentJar, isolation, filter, jobTimeout, privatePaths);
+    return new SandboxOptions(
+        slotCount, agentJar, isolation, filter, jobTimeout, privatePaths, images);
   }
 
   public SandboxOptions withJobTimeout(Duration timeout) {
     return new SandboxOptions(
-        slotCount, agentJar, isolation, mayRunUnisolated, timeout, privatePaths);
+        slotCount, agentJar, isolation, mayRunUnisolated, timeout, privatePaths, images);
   }
 
   public SandboxOptions withPrivatePaths(Supplier<List<Path>> paths) {
-    return new SandboxOptions(slotCount, agentJar, isolation, mayRunUnisolated, jobTimeout, paths);
+    return new SandboxOptions(
+        slotCount, agentJar, isolation, mayRunUnisolated, jobTimeout, paths, images);
+  }
+
+  public SandboxOptions withImages(ImageStore store) {
+    return new SandboxOptions(
+        slotCount, agentJar, isolation, mayRunUnisolated, jobTimeout, privatePaths, store);
   }
 
   long getSlotMemoryBytes() {

@@ -11,6 +11,7 @@ import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.Candidate;
+import io.raceproof.replay.host.RecordedBuilds;
 import io.raceproof.replay.proof.ProvenCauses;
 import io.raceproof.sandbox.archive.ArchiveCache;
 import io.raceproof.sandbox.isolation.Isolation;
@@ -223,7 +224,9 @@ public final class SandboxWorker implements AutoCloseable {
               : slot.rerunBundle(
                   job.bundle(),
                   configuration.get(),
-                  readers.addTo(job.bundle().proof().readerExamples()));
+                  readers.addTo(job.bundle().proof().readerExamples()),
+                  Set.of());
+      slot.checkPulls();
       readers.checkLookups();
       if (!slots.contains(slot)) {
         LOGGER.info("job {} will be repeated, because another job preempted it", job.jobId());
@@ -336,7 +339,10 @@ public final class SandboxWorker implements AutoCloseable {
     }
     Map<String, ServiceEntry> entries = new HashMap<>(configuration.get().services());
     entries.keySet().retainAll(services);
-    return builds.computeFingerprints(entries);
+    return new WorkerImages(options.images(), entries)
+        .extendFingerprints(
+            builds.computeFingerprints(entries),
+            job.bundle() == null ? RecordedBuilds.listOrigins(candidate) : List.of());
   }
 
   private void renewLeases() throws InterruptedException {

@@ -25,6 +25,9 @@ import io.raceproof.protocol.http.RecordedResponse;
 import io.raceproof.protocol.io.JdkTools;
 import io.raceproof.protocol.run.Perturbation;
 import io.raceproof.protocol.witness.ReaderSource;
+import io.raceproof.sandbox.build.BuildSelector;
+import io.raceproof.sandbox.build.ImageSource;
+import io.raceproof.sandbox.isolation.Isolation;
 import io.raceproof.stores.api.StoreEnvironment;
 import io.raceproof.stores.api.StoreSet;
 import java.io.IOException;
@@ -54,9 +57,11 @@ final class TestbedFixture {
     stores = new StoreSet(new StoreEnvironment(directory, catalog));
     testbed =
         new LocalTestbed(
-            new TestbedSettings(catalog, AGENT_JAR, directory.toString(), true, 4L << 30),
+            new TestbedSettings(
+                catalog, AGENT_JAR, directory.toString(), Isolation.UNSHARE, 4L << 30),
             stores,
-            ReaderSource.NONE);
+            ReaderSource.NONE,
+            new BuildSelector(catalog, ImageSource.NONE));
     stores.setRouteListener(testbed.getRouter()::addRoute);
   }
 

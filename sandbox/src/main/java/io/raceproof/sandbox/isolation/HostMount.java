@@ -31,6 +31,8 @@ record HostMount(Kind kind, Path path) {
     DIRECTORY,
     /** A read-only bind mount. */
     FILE,
+    /** A read-only bind mount. */
+    SHARED_DIRECTORY,
     SYMLINK,
     /** An empty directory over one that an earlier mount shows. */
     HIDDEN_DIRECTORY,
@@ -80,6 +82,9 @@ record HostMount(Kind kind, Path path) {
         visibility.put(path, true);
       }
     }
+    privatePaths
+        .sharedDirectories()
+        .forEach(path -> mounts.add(new HostMount(Kind.SHARED_DIRECTORY, path)));
     return mounts;
   }
 

@@ -3,8 +3,12 @@ package io.raceproof.sandbox.isolation;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermission;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -68,7 +72,7 @@ public enum Isolation {
     Collections.addAll(arguments, "--new-session", "--cap-drop", "ALL", "--chdir", "/");
     Collections.addAll(arguments, "--uid", getSandboxId("uid"), "--gid", getSandboxId("gid"));
     Collections.addAll(arguments, "--proc", "/proc", "--dev", "/dev", "--dir", "/run");
-    Collections.addAll(arguments, "--remount-ro", "/proc");
+    listKernelSettings().forEach(path -> Collections.addAll(arguments, "--ro-bind", path, path));
     for (HostMount mount : mounts) {
       String path = mount.path().toString();
       arguments.addAll(
@@ -77,6 +81,7 @@ public enum Isolation {
             case HIDDEN_DIRECTORY -> List.of("--tmpfs", path);
             case HIDDEN_FILE -> List.of("--ro-bind", "/dev/null", path);
             case FILE -> List.of("--ro-bind-try", path, path);
+            case SHARED_DIRECTORY -> List.of("--ro-bind", path, path);
             case SYMLINK ->
                 List.of("--symlink", Files.readSymbolicLink(mount.path()).toString(), path);
           });
@@ -100,6 +105,26 @@ public enum Isolation {
     }
     arguments.add("--");
     return arguments;
+  }
+
+  /**
+   * Lists what root could write in {@code /proc}, apart from the processes' own directories. Those
+   * stay writable, because an image's container sets its user mapping there.
+   */
+  private static List<String> listKernelSettings() throws IOException {
+    List<String> paths = new ArrayList<>();
+    try (DirectoryStream<Path> entries = Files.newDirectoryStream(Path.of("/proc"), "[!0-9]*")) {
+      for (Path entry : entries) {
+        PosixFileAttributes attributes =
+            Files.readAttributes(entry, PosixFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
+        if (attributes.isDirectory()
+            || (attributes.isRegularFile()
+                && attributes.permissions().contains(PosixFilePermission.OWNER_WRITE))) {
+          paths.add(entry.toString());
+        }
+      }
+    }
+    return paths;
   }
 
   private static String getSandboxId(String attribute) throws IOException {

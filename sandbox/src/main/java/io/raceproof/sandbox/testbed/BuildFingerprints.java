@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -114,7 +115,11 @@ public final class BuildFingerprints {
 
   private OptionalLong hashEntry(ServiceEntry entry, Map<Path, Long> treeHashes) {
     long hash =
-        Hashing.hashText(entry.command() + " " + new TreeMap<>(entry.env()))
+        Hashing.hashText(
+                entry.command()
+                    + " "
+                    + new TreeMap<>(entry.env())
+                    + Objects.toString(entry.image(), ""))
             + hashSchemas(List.of(entry));
     Set<Path> classPath = listClassPath(entry);
     try {

@@ -9,7 +9,10 @@ import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** Finds the paths that a catalog entry may refer to. A result need not exist. */
+/**
+ * Finds the paths that a catalog entry may refer to. A result need not exist, and is never in an
+ * image.
+ */
 public final class CatalogPaths {
   private static final Pattern SEPARATOR = Pattern.compile("[\\s:=,;@*\"']+");
 
@@ -33,6 +36,9 @@ public final class CatalogPaths {
   }
 
   private static List<Path> resolveTokens(ServiceEntry entry, Stream<String> texts) {
+    if (entry.image() != null) {
+      return List.of();
+    }
     Path workingDirectory = Path.of(entry.workingDirectory());
     return texts
         .flatMap(SEPARATOR::splitAsStream)

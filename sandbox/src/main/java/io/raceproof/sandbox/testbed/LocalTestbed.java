@@ -14,6 +14,7 @@ import io.raceproof.protocol.gate.ReplayEnvironment;
 import io.raceproof.protocol.http.RecordedResponse;
 import io.raceproof.protocol.run.Perturbation;
 import io.raceproof.protocol.witness.ReaderSource;
+import io.raceproof.sandbox.build.BuildSelector;
 import io.raceproof.sandbox.quiescence.QuiescenceDetector;
 import io.raceproof.sandbox.router.EventLoop;
 import io.raceproof.sandbox.router.Router;
@@ -47,6 +48,7 @@ public final class LocalTestbed implements Testbed {
 
   private final ServiceDirectory directory;
   private final WaitTable waits = new WaitTable();
+  private final BuildSelector builds;
   private final ProcessPool pool;
   private final Startup startup;
   private final StartupReplies startupReplies;
@@ -63,7 +65,8 @@ public final class LocalTestbed implements Testbed {
 
   private Consumer<Event> eventListener = event -> {};
 
-  public LocalTestbed(TestbedSettings settings, StoreSet stores, ReaderSource startupCalls)
+  public LocalTestbed(
+      TestbedSettings settings, StoreSet stores, ReaderSource startupCalls, BuildSelector builds)
       throws IOException {
 
     this.stores = stores;
@@ -78,7 +81,8 @@ public final class LocalTestbed implements Testbed {
                 new SynchronousQueue<>(),
                 task -> new Thread(task, "sandbox-io")));
     QuiescenceDetector detector = new QuiescenceDetector();
-    pool = new ProcessPool(settings);
+    this.builds = builds;
+    pool = new ProcessPool(settings, builds);
     directory = new ServiceDirectory(settings.catalog());
     startupReplies = new StartupReplies(startupCalls);
     startup = new Startup(pool, waits, directory, startupReplies);
@@ -193,7 +197,9 @@ public final class LocalTestbed implements Testbed {
   public void startProcesses(Set<Origin> requiredOrigins) {
     endRun();
     origins = Set.copyOf(requiredOrigins);
-    startMissingProcesses();
+    do {
+      startMissingProcesses();
+    } while (builds.reviseSelections());
   }
 
   @Override

@@ -2,7 +2,10 @@ package io.raceproof.sandbox.testbed;
 
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.gate.AgentMessage;
+import io.raceproof.protocol.image.UnpackedImage;
 import io.raceproof.protocol.io.ProcessTrees;
+import io.raceproof.sandbox.build.BuildSelector;
+import io.raceproof.sandbox.build.ServiceBuild;
 import io.raceproof.sandbox.testbed.ServiceProcess.State;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -16,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The service processes of one sandbox. Distinct origins always have distinct processes. Unassigned
@@ -28,6 +32,7 @@ public final class ProcessPool {
   /** Each instance of a service holds its own database connections. */
   private static final int MAX_PARALLEL_SET_COUNT = 5;
 
+  private final BuildSelector builds;
   private final ClassSharing sharing;
   private final ServiceLauncher launcher;
   private final long memoryLimitBytes;
@@ -42,7 +47,8 @@ public final class ProcessPool {
   private long nextProcessKey;
   private int gatePort;
 
-  ProcessPool(TestbedSettings settings) {
+  ProcessPool(TestbedSettings settings, BuildSelector builds) {
+    this.builds = builds;
     sharing = new ClassSharing(settings);
     launcher = new ServiceLauncher(settings, sharing);
     memoryLimitBytes = settings.memoryLimitBytes();
@@ -105,6 +111,7 @@ public final class ProcessPool {
 
   private boolean canServe(ServiceProcess process, Origin origin) {
     return process.getService().equals(origin.service())
+        && process.getBuild().equals(builds.selectBuild(origin))
         && process.getOverrides().equals(getOverrides(origin));
   }
 
@@ -114,8 +121,12 @@ public final class ProcessPool {
 
   /** Replaces all assignments. Processes that are not ready yet are left {@code STARTING}. */
   synchronized void assignProcesses(Collection<Origin> origins) {
-    listProcesses(process -> process.getOrigin() != null && !origins.contains(process.getOrigin()))
-        .forEach(process -> process.setOrigin(null));
+    for (ServiceProcess process : processes.values()) {
+      Origin origin = process.getOrigin();
+      if (origin != null && !(origins.contains(origin) && canServe(process, origin))) {
+        process.setOrigin(null);
+      }
+    }
     serveOrigins(origins, State.USED);
   }
 
@@ -138,7 +149,7 @@ public final class ProcessPool {
             Math.min(MAX_PARALLEL_SET_COUNT, idleCoreCount / launched.size()),
             computeFreeBytes() / bytesPerSet);
     for (int setIndex = 1; setIndex < setCount; setIndex++) {
-      launched.forEach(origin -> launchProcess(origin.service(), getOverrides(origin)));
+      launched.forEach(origin -> launchProcess(builds.selectBuild(origin), getOverrides(origin)));
     }
   }
 
@@ -172,19 +183,18 @@ public final class ProcessPool {
 
   /** Whether some service has fewer processes than {@code origins} need. */
   synchronized boolean needsLaunch(Collection<Origin> origins) {
-    List<String> services = new ArrayList<>(origins.stream().map(Origin::service).toList());
-    listProcesses(ServiceProcess::isAlive)
-        .forEach(process -> services.remove(process.getService()));
-    return !services.isEmpty();
+    List<ServiceBuild> needed = new ArrayList<>(origins.stream().map(builds::selectBuild).toList());
+    listProcesses(ServiceProcess::isAlive).forEach(process -> needed.remove(process.getBuild()));
+    return !needed.isEmpty();
   }
 
-  /** Moves each origin to the next assigned process with its service and settings. */
+  /** Moves each origin to the next assigned process with its build and settings. */
   synchronized void rotateAssignments() {
     for (List<ServiceProcess> instances :
         listAssignedProcesses().stream()
             .collect(
                 Collectors.groupingBy(
-                    process -> List.of(process.getService(), process.getOverrides())))
+                    process -> List.of(process.getBuild(), process.getOverrides())))
             .values()) {
       Origin previous = instances.get(instances.size() - 1).getOrigin();
       for (ServiceProcess process : instances) {
@@ -206,10 +216,11 @@ public final class ProcessPool {
 
   /** Returns a process of {@code service} that is ready or starting, and starts one if needed. */
   synchronized ServiceProcess obtainProcess(String service) {
-    return listProcesses(other -> other.getService().equals(service) && other.isAlive()).stream()
+    ServiceBuild build = builds.selectBuild(service);
+    return listProcesses(other -> other.getBuild().equals(build) && other.isAlive()).stream()
         .filter(process -> process.getOverrides().isEmpty())
         .max(Comparator.comparing(ServiceProcess::getState))
-        .orElseGet(() -> launchProcess(service, Map.of()));
+        .orElseGet(() -> launchProcess(build, Map.of()));
   }
 
   /** Returns the process whose agent sent {@code hello}, or empty if it has been discarded. */
@@ -217,7 +228,10 @@ public final class ProcessPool {
     ServiceProcess process = processes.get(hello.processKey());
     if (process != null) {
       process.setHello(hello);
-      sharing.addProcess(process, hello);
+      builds.addProcess(process.getBuild(), hello);
+      if (process.getBuild().image() == null) {
+        sharing.addProcess(process, hello);
+      }
     }
     return Optional.ofNullable(process);
   }
@@ -249,6 +263,13 @@ public final class ProcessPool {
     return listProcesses(ServiceProcess::isAlive).stream()
         .map(ServiceProcess::getService)
         .collect(Collectors.toSet());
+  }
+
+  /** Returns the images that have a process. */
+  public List<UnpackedImage> listRunningImages() {
+    return listProcesses(ServiceProcess::isAlive).stream()
+        .flatMap(process -> Stream.ofNullable(process.getBuild().image()))
+        .toList();
   }
 
   /** Returns the jars, class directories and scripts from which services have been started. */
@@ -302,7 +323,8 @@ public final class ProcessPool {
       evictProcesses(unserved.size() * STARTING_PROCESS_BYTES);
     }
     unserved.forEach(
-        origin -> launchProcess(origin.service(), getOverrides(origin)).setOrigin(origin));
+        origin ->
+            launchProcess(builds.selectBuild(origin), getOverrides(origin)).setOrigin(origin));
     return unserved;
   }
 
@@ -324,10 +346,10 @@ public final class ProcessPool {
     return warm.isPresent();
   }
 
-  private ServiceProcess launchProcess(String service, Map<String, String> overrides) {
-    startFailures.requireNoRecentFailure(service);
+  private ServiceProcess launchProcess(ServiceBuild build, Map<String, String> overrides) {
+    startFailures.requireNoRecentFailure(build);
     long processKey = nextProcessKey++;
-    ServiceProcess process = launcher.launchProcess(service, overrides, processKey, gatePort);
+    ServiceProcess process = launcher.launchProcess(build, overrides, processKey, gatePort);
     processes.put(processKey, process);
     return process;
   }

@@ -3,8 +3,11 @@ package io.raceproof.sandbox.testbed;
 import io.raceproof.protocol.config.ServiceEntry;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.gate.ReplayEnvironment;
+import io.raceproof.sandbox.build.Container;
+import io.raceproof.sandbox.build.ServiceBuild;
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +16,8 @@ import java.util.Map;
 final class ServiceLauncher {
   /** Every JVM reads this variable, so it also reaches one that a wrapper script starts. */
   private static final String OPTIONS_VARIABLE = "JAVA_TOOL_OPTIONS";
+
+  private static final String CONTAINER_AGENT_JAR = "/.raceproof/raceproof-agent.jar";
 
   /** Options on the command line take precedence over these. */
   private static final List<String> JVM_OPTIONS =
@@ -48,29 +53,38 @@ final class ServiceLauncher {
   }
 
   ServiceProcess launchProcess(
-      String service, Map<String, String> overrides, long processKey, int gatePort) {
-    ServiceEntry catalogEntry = settings.catalog().get(service);
-    if (catalogEntry == null) {
-      throw new SandboxException(
-          "service " + service + " is not in the catalog",
-          "add `services." + service + ".command` to the configuration");
-    }
-    ServiceEntry entry = ServiceSettings.overrideSettings(catalogEntry, overrides);
+      ServiceBuild build, Map<String, String> overrides, long processKey, int gatePort) {
+    String service = build.service();
+    ServiceEntry entry = ServiceSettings.overrideSettings(build.entry(), overrides);
+    Container container = build.findContainer().orElse(null);
+    entry = container == null ? entry : container.completeEntry(entry);
     String bindAddress = "127.77." + processKey / 250 % 250 + "." + (1 + processKey % 250);
     ProcessBuilder builder =
         new ProcessBuilder(entry.command())
             .directory(new File(entry.workingDirectory()))
             .redirectErrorStream(true);
     Map<String, String> environment = builder.environment();
+    if (container != null) {
+      environment.clear();
+    }
     environment.put("RACEPROOF_SERVICE", service);
     environment.putAll(entry.env());
     environment.put(
         ReplayEnvironment.VARIABLE,
         new ReplayEnvironment(gatePort, processKey, bindAddress, settings.isolated()).format());
     environment.merge(
-        OPTIONS_VARIABLE, buildJvmOptions(service, processKey), (own, added) -> added + " " + own);
+        OPTIONS_VARIABLE,
+        buildJvmOptions(build, entry, processKey),
+        (own, added) -> added + " " + own);
     try {
-      return new ServiceProcess(service, entry, overrides, bindAddress, builder.start());
+      if (container != null) {
+        container.confineProcess(
+            builder,
+            settings.isolation(),
+            Map.of(CONTAINER_AGENT_JAR, Path.of(settings.agentJar())),
+            Path.of(settings.scratchDirectory()));
+      }
+      return new ServiceProcess(build, entry, overrides, bindAddress, builder.start());
     } catch (IOException e) {
       throw new SandboxException(
           "service " + service + " did not start in the sandbox: " + e.getMessage(),
@@ -78,12 +92,18 @@ final class ServiceLauncher {
     }
   }
 
-  private String buildJvmOptions(String service, long processKey) {
+  private String buildJvmOptions(ServiceBuild build, ServiceEntry entry, long processKey) {
     List<String> options = new ArrayList<>(JVM_OPTIONS);
-    sharing.listJvmOptions(service, processKey).forEach(option -> options.add(quoteOption(option)));
-    options.add(quoteOption("-javaagent:" + settings.agentJar()));
+    boolean onHost = build.image() == null;
+    if (onHost) {
+      sharing
+          .listJvmOptions(build.service(), processKey)
+          .forEach(option -> options.add(quoteOption(option)));
+    }
+    options.add(quoteOption("-javaagent:" + (onHost ? settings.agentJar() : CONTAINER_AGENT_JAR)));
     // The sandbox's user id may differ from the one that owns the home directory.
-    options.add(quoteOption("-Duser.home=" + System.getenv().getOrDefault("HOME", "/tmp")));
+    String home = (onHost ? System.getenv() : entry.env()).getOrDefault("HOME", "/tmp");
+    options.add(quoteOption("-Duser.home=" + home));
     return String.join(" ", options);
   }
 

@@ -5,6 +5,7 @@ import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.gate.AgentMessage;
 import io.raceproof.protocol.io.ProcessTrees;
+import io.raceproof.sandbox.build.ServiceBuild;
 import java.io.File;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -25,6 +26,7 @@ final class ServiceProcess {
 
   private static final int MAX_UNANSWERED_COUNT = 3;
 
+  private final ServiceBuild build;
   private final String service;
   private final ServiceEntry entry;
   private final Map<String, String> overrides;
@@ -51,13 +53,14 @@ final class ServiceProcess {
   }
 
   ServiceProcess(
-      String service,
+      ServiceBuild build,
       ServiceEntry entry,
       Map<String, String> overrides,
       String bindAddress,
       Process process) {
     this.overrides = overrides;
-    this.service = service;
+    this.build = build;
+    service = build.service();
     this.entry = entry;
     this.bindAddress = bindAddress;
     this.process = process;
@@ -67,6 +70,10 @@ final class ServiceProcess {
 
   String getService() {
     return service;
+  }
+
+  ServiceBuild getBuild() {
+    return build;
   }
 
   ServiceEntry getEntry() {
@@ -133,11 +140,11 @@ final class ServiceProcess {
     this.hello = hello;
   }
 
-  /** Returns the class path, and the paths in the command that are not directories. */
+  /** Returns the class path on the host, and the paths in the command that are not directories. */
   List<String> listBuildPaths() {
     AgentMessage.Hello current = hello;
     Stream<Path> classPath =
-        current == null
+        current == null || build.image() != null
             ? Stream.empty()
             : Stream.of(current.classPath().split(File.pathSeparator, -1))
                 .map(Path.of(entry.workingDirectory())::resolve);

@@ -46,14 +46,6 @@ final class ServiceSettings {
         overrides.keySet().stream()
             .map(listSettings(entry)::get)
             .anyMatch(String.valueOf(entry.port())::equals);
-    return new ServiceEntry(
-        command,
-        environment,
-        entry.workingDirectory(),
-        changesPort ? null : entry.port(),
-        entry.owner(),
-        entry.startupTimeout(),
-        entry.credentials(),
-        entry.databases());
+    return entry.withSettings(command, environment, changesPort ? null : entry.port());
   }
 }

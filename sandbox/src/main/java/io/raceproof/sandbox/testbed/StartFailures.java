@@ -2,6 +2,7 @@ package io.raceproof.sandbox.testbed;
 
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.sandbox.build.ServiceBuild;
 import java.time.Instant;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,11 +17,11 @@ final class StartFailures {
 
   private record Failure(Verdict.Inconclusive verdict, Instant retryAt) {}
 
-  private final Map<String, Failure> failuresByService = new ConcurrentHashMap<>();
+  private final Map<ServiceBuild, Failure> failuresByBuild = new ConcurrentHashMap<>();
 
   void addFailure(ServiceProcess process, SandboxException failure) {
-    failuresByService.put(
-        process.getService(),
+    failuresByBuild.put(
+        process.getBuild(),
         new Failure(
             failure.toVerdict(),
             Instant.now()
@@ -28,11 +29,11 @@ final class StartFailures {
   }
 
   void removeFailure(String service) {
-    failuresByService.remove(service);
+    failuresByBuild.keySet().removeIf(build -> build.service().equals(service));
   }
 
-  void requireNoRecentFailure(String service) {
-    Failure failure = failuresByService.get(service);
+  void requireNoRecentFailure(ServiceBuild build) {
+    Failure failure = failuresByBuild.get(build);
     if (failure != null && Instant.now().isBefore(failure.retryAt)) {
       throw new SandboxException(failure.verdict);
     }

@@ -29,6 +29,10 @@ while [ "$1" != -- ]; do
       : >"$root$2"
       mount --bind -o ro "$2" "$root$2" || umount "$root$2"
       ;;
+    shared_directory)
+      mkdir -p "$root$2"
+      mount --bind -o ro "$2" "$root$2"
+      ;;
     hidden_directory)
       [ ! -d "$root$2" ] || mount -t tmpfs tmpfs "$root$2"
       ;;

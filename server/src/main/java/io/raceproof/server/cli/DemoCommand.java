@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
@@ -159,7 +160,8 @@ final class DemoCommand implements Callable<Integer> {
           ReplayCommand.rerunBundle(
               sandbox,
               bundleFile,
-              installation.loadConfiguration(configurationFile).getConfiguration());
+              installation.loadConfiguration(configurationFile).getConfiguration(),
+              Set.of());
       Terminal.printText(
           (expected == RerunResult.Result.REPRODUCED ? "Buggy build: " : "Fixed build: ")
               + ReplayCommand.describeResult(result, /* withSchedule= */ false));

@@ -7,6 +7,7 @@ import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.StartupCalls;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.finding.Finding;
+import io.raceproof.protocol.image.BuildId;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.protocol.status.ClusterStatus;
 import io.raceproof.protocol.status.EmitterStatus;
@@ -177,7 +178,9 @@ final class DoctorCommand implements Callable<Integer> {
                 Collectors.groupingBy(
                     EmitterStatus::service,
                     TreeMap::new,
-                    Collectors.mapping(EmitterStatus::buildDigest, Collectors.toSet())));
+                    Collectors.mapping(
+                        emitter -> BuildId.parse(emitter.buildDigest()).classDigest(),
+                        Collectors.toSet())));
     liveDigests.forEach(
         (service, digests) -> {
           String catalogDigest = catalogDigests.get(service);

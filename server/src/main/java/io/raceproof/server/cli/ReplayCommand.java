@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,7 @@ final class ReplayCommand implements Callable<Integer> {
       description = "Also write the results as JUnit XML.")
   @Nullable Path junitFile;
 
+  @Mixin RerunBuilds builds = new RerunBuilds();
   @Mixin JsonOption json = new JsonOption();
 
   @Override
@@ -64,6 +66,7 @@ final class ReplayCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--config is required, because `raceproof run` has written no catalog entry");
     }
+    configuration = builds.replaceImages(configuration);
     List<Path> files = listBundles();
     // Rejects a bad file before any sandbox starts, without keeping every bundle in memory.
     for (Path file : files) {
@@ -72,7 +75,8 @@ final class ReplayCommand implements Callable<Integer> {
     List<RerunResult> results = new ArrayList<>();
     try (TemporarySandbox sandbox = new TemporarySandbox(new TuningOptions())) {
       for (Path file : files) {
-        RerunResult result = rerunBundle(sandbox, file, configuration);
+        RerunResult result =
+            rerunBundle(sandbox, file, configuration, builds.listRecordedServices(configuration));
         results.add(result);
         if (!json.enabled) {
           Terminal.printText(describeResult(result, /* withSchedule= */ files.size() == 1));
@@ -92,7 +96,11 @@ final class ReplayCommand implements Callable<Integer> {
     };
   }
 
-  static RerunResult rerunBundle(TemporarySandbox sandbox, Path file, Configuration configuration)
+  static RerunResult rerunBundle(
+      TemporarySandbox sandbox,
+      Path file,
+      Configuration configuration,
+      Set<String> recordedServices)
       throws IOException {
     StartupCallFiles startupCalls = Installation.getCurrent().getStartupCallFiles();
     Bundle bundle = startupCalls.restoreCalls(BundleFile.readBundle(file));
@@ -105,7 +113,7 @@ final class ReplayCommand implements Callable<Integer> {
                 "the services' recorded start-up calls are missing from "
                     + startupCalls.getFile(bundle),
                 "copy that file from the installation that exported the bundle, or run `raceproof export` here")
-            : sandbox.getSandbox().rerunBundle(bundle, configuration);
+            : sandbox.getSandbox().rerunBundle(bundle, configuration, recordedServices);
     return RerunResult.of(
         file, bundle.finding(), verdict, Duration.ofNanos(System.nanoTime() - startNanos));
   }

@@ -1,6 +1,7 @@
 package io.raceproof.server.cli;
 
 import io.raceproof.collector.CollectorSettings;
+import io.raceproof.images.CatalogImages;
 import io.raceproof.replay.worker.SandboxOptions;
 import io.raceproof.server.local.DemoFleet;
 import io.raceproof.server.local.Installation;
@@ -9,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -40,6 +42,13 @@ final class TuningOptions {
           "The log size from which a collector refuses batches. Default: ${DEFAULT-VALUE}.")
   long maxLogMebibytes = CollectorSettings.DEFAULT.maxLogBytes() >> 20;
 
+  @Option(
+      names = "--image-cache-mib",
+      paramLabel = "N",
+      description =
+          "The disk space for a sandbox worker's unpacked images. Default: ${DEFAULT-VALUE}.")
+  long imageCacheMebibytes = CatalogImages.DEFAULT_CACHE_BYTES >> 20;
+
   CollectorSettings toCollectorSettings() {
     CollectorSettings defaults = CollectorSettings.DEFAULT;
     return defaults
@@ -54,7 +63,18 @@ final class TuningOptions {
       @Nullable Path credentialsDirectory, @Nullable Path dataDirectory) {
     SandboxOptions options = SandboxOptions.createDefault(Installation.getCurrent().getAgentJar());
     options = slotCount == null ? options : options.withSlotCount(slotCount);
+    if (imageCacheMebibytes < 1 || imageCacheMebibytes > Long.MAX_VALUE >> 21) {
+      throw new IllegalArgumentException(
+          "--image-cache-mib must be a positive size, found " + imageCacheMebibytes);
+    }
+    Path cacheParent =
+        Objects.requireNonNullElse(dataDirectory, Installation.getCurrent().stateDirectory());
     return options
+        .withImages(
+            new CatalogImages(
+                cacheParent.resolve("images"),
+                imageCacheMebibytes << 20,
+                CatalogImages.getDockerConfigFile()))
         .withPrivatePaths(() -> PrivateLocations.listPaths(credentialsDirectory, dataDirectory))
         .withUnisolatedFallback(new DemoFleet(Installation.getCurrent())::containsEntry);
   }
@@ -66,7 +86,8 @@ final class TuningOptions {
             List.of(
                 "--horizon-seconds=" + settings.horizon().toSeconds(),
                 "--window-deadline-seconds=" + settings.windowDeadline().toSeconds(),
-                "--max-log-mib=" + maxLogMebibytes));
+                "--max-log-mib=" + maxLogMebibytes,
+                "--image-cache-mib=" + imageCacheMebibytes));
     if (slotCount != null) {
       arguments.add("--sandbox-slots=" + slotCount);
     }

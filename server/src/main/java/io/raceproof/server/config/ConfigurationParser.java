@@ -7,17 +7,14 @@ import io.raceproof.protocol.config.Dependency;
 import io.raceproof.protocol.config.Glob;
 import io.raceproof.protocol.config.Invariant;
 import io.raceproof.protocol.config.ResourceDeclaration;
-import io.raceproof.protocol.config.ServiceEntry;
 import io.raceproof.protocol.config.Suppression;
 import io.raceproof.protocol.finding.Reporting;
 import io.raceproof.protocol.finding.Severity;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -30,13 +27,10 @@ import java.util.regex.Pattern;
  * and the cause.
  */
 final class ConfigurationParser {
-  static final Duration DEFAULT_STARTUP_TIMEOUT = Duration.ofMinutes(2);
   private static final Pattern DEPENDENCY_MATCH =
       Pattern.compile("([A-Za-z*]+)\\s+(?:https?://)?(\\S+)");
   private static final Pattern IDEMPOTENCY_KEY =
       Pattern.compile("(?i)(header|field)\\s*:\\s*(\\S+)");
-  private static final Pattern DURATION = Pattern.compile("(?i)([1-9]\\d{0,5})\\s*(ms|s|m|h|)");
-  private static final Pattern SHELL_SYNTAX = Pattern.compile("[\"'\\\\$`|&;<>]");
 
   private ConfigurationParser() {}
 
@@ -69,12 +63,11 @@ final class ConfigurationParser {
             fields.parseList("invariants", ConfigurationParser::parseInvariant),
             fields
                 .findField("max_staleness")
-                .map(ConfigurationParser::parseDuration)
+                .map(YamlValue::asDuration)
                 .orElse(Declarations.DEFAULT_MAX_STALENESS));
     Configuration configuration =
         new Configuration(
-            fields.parseMap(
-                "services", UnaryOperator.identity(), ConfigurationParser::parseService),
+            fields.parseMap("services", UnaryOperator.identity(), ServiceYaml::parseService),
             declarations,
             fields.parseList("suppressions", ConfigurationParser::parseSuppression),
             fields
@@ -87,70 +80,14 @@ final class ConfigurationParser {
         fields.findField("webhook").map(ConfigurationParser::parseWebhook).orElse(null));
   }
 
-  private static ServiceEntry parseService(YamlValue value) {
-    YamlFields fields =
-        new YamlFields(
-            value,
-            "command",
-            "env",
-            "port",
-            "working_directory",
-            "owner",
-            "startup_timeout",
-            "credentials",
-            "databases");
-    Path workingDirectory =
-        value
-            .file()
-            .toAbsolutePath()
-            .resolveSibling(
-                fields.findField("working_directory").map(YamlValue::asText).orElse("."));
-    return new ServiceEntry(
-        parseCommand(fields.requireField("command")),
-        fields.parseMap("env", UnaryOperator.identity(), YamlValue::asRawText),
-        workingDirectory.normalize().toString(),
-        fields.findField("port").map(port -> port.asInteger(1, 65535)).orElse(null),
-        fields.findField("owner").map(YamlValue::asText).orElse(null),
-        fields
-            .findField("startup_timeout")
-            .map(ConfigurationParser::parseDuration)
-            .orElse(DEFAULT_STARTUP_TIMEOUT),
-        fields.parseMap(
-            "credentials", header -> header.toLowerCase(Locale.ROOT), YamlValue::asText),
-        fields.parseMap("databases", UnaryOperator.identity(), YamlValue::asText));
-  }
-
-  private static List<String> parseCommand(YamlValue value) {
-    if (value.isScalar()) {
-      if (SHELL_SYNTAX.matcher(value.asText()).find()) {
-        throw value.createError("no shell interprets the command; write its arguments as a list");
-      }
-      return List.of(value.asText().split("\\s+", -1));
-    }
-    if (value.asList().isEmpty()) {
-      throw value.createError("the command is empty");
-    }
-    return value.asList().stream().map(YamlValue::asRawText).toList();
-  }
-
-  private static Duration parseDuration(YamlValue value) {
-    Matcher matcher = matchText(value, DURATION, "a positive duration such as 90s or 2m");
-    long amount = Long.parseLong(matcher.group(1));
-    return switch (matcher.group(2).toLowerCase(Locale.ROOT)) {
-      case "ms" -> Duration.ofMillis(amount);
-      case "m" -> Duration.ofMinutes(amount);
-      case "h" -> Duration.ofHours(amount);
-      default -> Duration.ofSeconds(amount);
-    };
-  }
-
   private static Dependency parseDependency(YamlValue value) {
     YamlFields fields = new YamlFields(value, "match", "kind", "idempotency_key", "repeatable");
     Matcher match =
-        matchText(
-            fields.requireField("match"),
-            DEPENDENCY_MATCH,
-            "a method and a glob over host:port/path, such as \"POST */v1/charges\"");
+        fields
+            .requireField("match")
+            .matchText(
+                DEPENDENCY_MATCH,
+                "a method and a glob over host:port/path, such as \"POST */v1/charges\"");
     return new Dependency(
         new Glob(match.group(1).toUpperCase(Locale.ROOT)),
         new Glob(match.group(2)),
@@ -163,7 +100,7 @@ final class ConfigurationParser {
   }
 
   private static Dependency.IdempotencyKey parseIdempotencyKey(YamlValue value) {
-    Matcher matcher = matchText(value, IDEMPOTENCY_KEY, "header:NAME or field:NAME");
+    Matcher matcher = value.matchText(IDEMPOTENCY_KEY, "header:NAME or field:NAME");
     return new Dependency.IdempotencyKey(
         Dependency.IdempotencyKey.Location.valueOf(matcher.group(1).toUpperCase(Locale.ROOT)),
         matcher.group(2));
@@ -235,13 +172,5 @@ final class ConfigurationParser {
 
   private static Glob parseKeys(YamlFields fields) {
     return new Glob(fields.requireField("keys").asText());
-  }
-
-  private static Matcher matchText(YamlValue value, Pattern pattern, String expected) {
-    Matcher matcher = pattern.matcher(value.asText());
-    if (!matcher.matches()) {
-      throw value.createTypeError(expected);
-    }
-    return matcher;
   }
 }

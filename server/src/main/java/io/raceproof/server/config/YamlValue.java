@@ -2,6 +2,7 @@ package io.raceproof.server.config;
 
 import java.io.StringReader;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,6 +11,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.yaml.snakeyaml.LoaderOptions;
 import org.yaml.snakeyaml.Yaml;
@@ -32,6 +35,8 @@ import org.yaml.snakeyaml.nodes.Tag;
  * IllegalArgumentException}.
  */
 record YamlValue(Path file, String keyPath, Node node) {
+  private static final Pattern DURATION = Pattern.compile("(?i)([1-9]\\d{0,5})\\s*(ms|s|m|h|)");
+
   /** Returns the root of {@code file}, or nothing if the file has no content. */
   static Optional<YamlValue> readFile(Path file) {
     String text = TextFiles.readText(file);
@@ -151,6 +156,25 @@ record YamlValue(Path file, String keyPath, Node node) {
       case "false", "no", "off" -> false;
       default -> throw createTypeError("true or false");
     };
+  }
+
+  Duration asDuration() {
+    Matcher matcher = matchText(DURATION, "a positive duration such as 90s or 2m");
+    long amount = Long.parseLong(matcher.group(1));
+    return switch (matcher.group(2).toLowerCase(Locale.ROOT)) {
+      case "ms" -> Duration.ofMillis(amount);
+      case "m" -> Duration.ofMinutes(amount);
+      case "h" -> Duration.ofHours(amount);
+      default -> Duration.ofSeconds(amount);
+    };
+  }
+
+  Matcher matchText(Pattern pattern, String expected) {
+    Matcher matcher = pattern.matcher(asText());
+    if (!matcher.matches()) {
+      throw createTypeError(expected);
+    }
+    return matcher;
   }
 
   <E extends Enum<E>> E asEnum(Class<E> type) {

@@ -43,7 +43,9 @@ public record DemoFleet(Installation installation) {
                     isSameFile(command.get(jarOptionIndex + 1), installation.root().resolve(jar)))
         && entry.env().keySet().equals(VARIABLES)
         && "127.0.0.1".equals(entry.env().get(BIND_HOST_VARIABLE))
-        && entry.databases().isEmpty();
+        && entry.databases().isEmpty()
+        && entry.image() == null
+        && entry.otherBuilds().isEmpty();
   }
 
   private static boolean isSameFile(String argument, Path expected) {

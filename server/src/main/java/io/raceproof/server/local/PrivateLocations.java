@@ -1,5 +1,6 @@
 package io.raceproof.server.local;
 
+import io.raceproof.images.CatalogImages;
 import io.raceproof.server.node.Node;
 import java.io.File;
 import java.nio.file.Path;
@@ -23,6 +24,7 @@ public final class PrivateLocations {
     paths.add(stateDirectory.resolve("catalog"));
     paths.add(stateDirectory.resolve("startup-calls"));
     paths.add(Path.of(System.getProperty("user.home"), ".raceproof", "redaction.key"));
+    paths.add(CatalogImages.getDockerConfigFile());
     if (credentialsDirectory != null && !credentialsDirectory.toString().isEmpty()) {
       paths.add(credentialsDirectory.toAbsolutePath());
     }

@@ -7,9 +7,12 @@ import io.raceproof.collector.example.ExampleRepair;
 import io.raceproof.collector.io.DataTls;
 import io.raceproof.controller.Controller;
 import io.raceproof.controller.raft.Voter;
+import io.raceproof.images.CatalogImages;
+import io.raceproof.images.ImagePrefetcher;
 import io.raceproof.protocol.cluster.CandidateSink;
 import io.raceproof.protocol.cluster.CollectorRegistry;
 import io.raceproof.protocol.cluster.ControllerGroup;
+import io.raceproof.protocol.cluster.EmitterRoster;
 import io.raceproof.protocol.cluster.FindingStore;
 import io.raceproof.protocol.cluster.Member;
 import io.raceproof.protocol.cluster.NodeRegistry;
@@ -60,6 +63,7 @@ public final class Node implements AutoCloseable {
   private static final Duration RELOAD_INTERVAL = Duration.ofSeconds(1);
   private static final Duration READER_REPORT_INTERVAL = Duration.ofSeconds(1);
   private static final Duration EXAMPLE_REPAIR_INTERVAL = Duration.ofMillis(500);
+  private static final Duration LIVE_BUILD_INTERVAL = Duration.ofSeconds(2);
   private static final Duration DISCOVERY_INTERVAL = Duration.ofSeconds(5);
   private static final Duration VOTE_RESTORATION_INTERVAL = Duration.ofSeconds(1);
 
@@ -276,6 +280,9 @@ public final class Node implements AutoCloseable {
       SandboxOptions sandbox,
       NodeReporter reporter)
       throws IOException {
+    if (sandbox.images() instanceof CatalogImages images) {
+      startPrefetcher(images, control.createProxy(EmitterRoster.class, Duration.ZERO));
+    }
     reporter.refreshFingerprints();
     components.push(
         PeriodicTask.start(
@@ -294,6 +301,26 @@ public final class Node implements AutoCloseable {
     components.push(worker);
     worker.start();
     return worker;
+  }
+
+  private void startPrefetcher(CatalogImages images, EmitterRoster roster) {
+    ImagePrefetcher prefetcher =
+        new ImagePrefetcher(
+            images, () -> configuration.getConfiguration().services(), Clock.systemUTC());
+    components.push(
+        PeriodicTask.start(
+            "live-builds",
+            LIVE_BUILD_INTERVAL,
+            () -> {
+              if (prefetcher.hasImages()) {
+                prefetcher.setLiveBuilds(roster.listLiveBuilds());
+              }
+            }));
+    components.push(
+        PeriodicTask.start(
+            "image-tags", ImagePrefetcher.LOOKUP_INTERVAL, prefetcher::refreshNextTag));
+    components.push(
+        PeriodicTask.start("image-pulls", LIVE_BUILD_INTERVAL, prefetcher::pullNewBuilds));
   }
 
   private void reloadConfiguration() {

@@ -2,13 +2,16 @@ package io.raceproof.server.node;
 
 import io.raceproof.protocol.cluster.NodeRegistry;
 import io.raceproof.protocol.cluster.NodeReport;
+import io.raceproof.protocol.config.ServiceEntry;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.replay.worker.SandboxOptions;
 import io.raceproof.sandbox.testbed.BuildFingerprints;
 import io.raceproof.server.config.ConfigurationSource;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Tells the leader that this node is up. One thread sends reports and one refreshes fingerprints.
@@ -44,7 +47,13 @@ final class NodeReporter {
 
   void refreshFingerprints() {
     settingsFingerprint = builds.hashSettings(configuration.getConfiguration());
-    fingerprints = builds.computeFingerprints(configuration.getConfiguration().services());
+    Map<String, ServiceEntry> catalog = configuration.getConfiguration().services();
+    Map<String, Long> ofEntries = builds.computeFingerprints(catalog);
+    fingerprints =
+        Optional.ofNullable(options.sandbox())
+            .map(SandboxOptions::images)
+            .map(images -> images.extendFingerprints(ofEntries, catalog, List.of()))
+            .orElse(ofEntries);
   }
 
   void sendReport(boolean diskFailing, long corruptionCount, int usableSlotCount)

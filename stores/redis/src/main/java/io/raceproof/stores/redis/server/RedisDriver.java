@@ -67,7 +67,7 @@ public final class RedisDriver implements StoreDriver, BrokerDriver {
       throws IOException {
     RedisServer server = RedisServer.start(environment.dataDirectory());
     try {
-      return new RedisStore(address, server, new ScriptRegistry(environment.catalog().values()));
+      return new RedisStore(address, server, new ScriptRegistry(environment));
     } catch (IOException e) {
       server.close();
       throw e;

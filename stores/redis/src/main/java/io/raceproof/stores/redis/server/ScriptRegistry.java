@@ -2,6 +2,7 @@ package io.raceproof.stores.redis.server;
 
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.config.ServiceEntry;
+import io.raceproof.stores.api.StoreEnvironment;
 import io.raceproof.stores.redis.model.RedisScripts;
 import java.io.File;
 import java.io.IOException;
@@ -15,7 +16,6 @@ import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
@@ -43,10 +44,14 @@ final class ScriptRegistry {
 
   private final Map<String, Bytes> bodies = new HashMap<>();
   private final Deque<ServiceEntry> unsearchedServices;
+  private final Supplier<List<Path>> imageClassPaths;
   private final Set<SearchRoot> searchedRoots = new HashSet<>();
 
-  ScriptRegistry(Collection<ServiceEntry> catalog) {
-    unsearchedServices = new ArrayDeque<>(catalog);
+  ScriptRegistry(StoreEnvironment environment) {
+    unsearchedServices = new ArrayDeque<>();
+    environment.catalog().values().forEach(entry -> unsearchedServices.addAll(entry.listBuilds()));
+    unsearchedServices.removeIf(entry -> entry.image() != null);
+    imageClassPaths = environment.imageClassPaths();
   }
 
   synchronized void addBody(Bytes body) {
@@ -55,6 +60,11 @@ final class ScriptRegistry {
 
   synchronized @Nullable Bytes findBody(Bytes digest) throws IOException {
     String normalized = digest.toUtf8().toLowerCase(Locale.ROOT);
+    for (Path element : imageClassPaths.get()) {
+      if (!bodies.containsKey(normalized)) {
+        searchTree(new SearchRoot(element, true));
+      }
+    }
     while (!bodies.containsKey(normalized) && !unsearchedServices.isEmpty()) {
       searchService(unsearchedServices.remove());
     }

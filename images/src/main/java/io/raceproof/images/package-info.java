@@ -1,0 +1,2 @@
+/** Pulls, verifies, unpacks and caches container images, without a container engine. */
+package io.raceproof.images;

@@ -1,0 +1,2 @@
+/** Container images as the builds of services. */
+package io.raceproof.protocol.image;

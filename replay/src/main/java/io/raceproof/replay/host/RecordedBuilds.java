@@ -1,0 +1,69 @@
+package io.raceproof.replay.host;
+
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.Origin;
+import io.raceproof.protocol.finding.Proof;
+import io.raceproof.protocol.image.BuildId;
+import io.raceproof.protocol.image.UnpackedImage;
+import io.raceproof.protocol.witness.Candidate;
+import io.raceproof.sandbox.build.BuildSelector;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Carries builds from a job to its processes, and from those to its proof. */
+public final class RecordedBuilds {
+  private RecordedBuilds() {}
+
+  /** Returns the origins that {@code request} replays on another build than the current one. */
+  public static Map<Origin, BuildId> listBuilds(HostRequest request) {
+    Map<Origin, BuildId> builds = new LinkedHashMap<>();
+    if (request instanceof HostRequest.ProveCandidate prove) {
+      listOrigins(prove.candidate())
+          .forEach(origin -> builds.put(origin, BuildId.parse(origin.buildDigest())));
+    } else if (request instanceof HostRequest.RerunBundle rerun) {
+      List<Origin> origins = listOrigins(rerun.bundle().candidate());
+      // Only the proof names the digest behind a tag. A reader's origin is not in the candidate.
+      for (Origin ran : rerun.bundle().proof().liveServices()) {
+        Origin recorded =
+            origins.stream()
+                .filter(
+                    origin ->
+                        origin.service().equals(ran.service())
+                            && origin.emitterId() == ran.emitterId())
+                .findFirst()
+                .orElse(ran);
+        if (rerun.recordedServices().contains(ran.service())) {
+          builds.put(recorded, BuildId.parse(ran.buildDigest()));
+        }
+      }
+    }
+    return builds;
+  }
+
+  public static List<Origin> listOrigins(Candidate candidate) {
+    return candidate.traces().stream()
+        .flatMap(trace -> trace.events().stream())
+        .map(Event::origin)
+        .distinct()
+        .toList();
+  }
+
+  /** Returns {@code proof} with the digest of the image that each of its processes ran. */
+  static Proof addImageDigests(Proof proof, BuildSelector builds) {
+    return proof.withLiveServices(
+        proof.liveServices().stream().map(origin -> addImageDigest(origin, builds)).toList());
+  }
+
+  private static Origin addImageDigest(Origin origin, BuildSelector builds) {
+    UnpackedImage image = builds.selectBuild(origin).image();
+    return image == null
+        ? origin
+        : new Origin(
+            origin.emitterId(),
+            origin.service(),
+            origin.instanceId(),
+            new BuildId(BuildId.parse(origin.buildDigest()).classDigest(), image.digest())
+                .format());
+  }
+}

@@ -1,0 +1,48 @@
+package io.raceproof.replay.host;
+
+import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.event.Trace;
+import io.raceproof.protocol.finding.SandboxException;
+import io.raceproof.protocol.image.ImageRequest;
+import io.raceproof.protocol.image.UnpackedImage;
+import io.raceproof.protocol.witness.ReaderSource;
+import io.raceproof.sandbox.build.ImageSource;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+
+/** Asks the worker for what a job needs. Any thread may call it while a job runs. */
+record WorkerQueries(JsonPipe pipe, BlockingQueue<HostRequest> requests)
+    implements ReaderSource, ImageSource {
+  @Override
+  public List<Trace> findReaders(List<Resource> keys) {
+    var reply = (HostRequest.SupplyReaders) sendQuery(new HostMessage.ReaderQuery(keys));
+    if (reply.failure() != null) {
+      throw new SandboxException(reply.failure());
+    }
+    return reply.traces();
+  }
+
+  @Override
+  public Optional<UnpackedImage> findImage(ImageRequest request) {
+    var reply = (HostRequest.SupplyImage) sendQuery(new HostMessage.ImageQuery(request));
+    if (reply.failure() != null) {
+      throw new SandboxException(reply.failure());
+    }
+    return Optional.ofNullable(reply.image());
+  }
+
+  private synchronized HostRequest sendQuery(HostMessage query) {
+    try {
+      pipe.writeMessage(query);
+      return requests.take();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IllegalStateException("interrupted while waiting for the worker", e);
+    }
+  }
+}
