@@ -5,5 +5,5 @@
 - **Cause**, from reading the code. `UnappliedAmounts` finds the amount in the winner's response, and does not check whose write applied.
 - **Fix.** If the store refused a write, the response of that request must claim the change. A 0 in place of its amount is no claim, so the verdict is `inconclusive`.
 - **Cost.** An oversell whose response has both a success message and the row count needs a declaration.
-- **Limit**, from reading the code. A row count inside a sentence is not recognized.
+- **Limit**, from reading the code. A row count inside a sentence is not recognized. No [proof](../closed-proofs.md) holds for it, so it is no report (`ProofsTest.doesNotProveAGuardedUpdateThatReturnsItsRowCount`).
 - **Test.** `ToleratedRaceTest.guardedUpdateIsReportedOnlyIfItsAnswerIgnoresTheRowCount`, and the group `alarms/true-row-count`.

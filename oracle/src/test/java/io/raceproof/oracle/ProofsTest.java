@@ -239,6 +239,44 @@ class ProofsTest {
     assertThat(Judgments.getState(scenario.judgeAllInterleavings(false))).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"%d", "EUR %d.00", "%x"})
+  void doesNotProveThatTwoReceiptsQuoteOneCurrentBalance(String format) {
+    ModelScenario scenario =
+        ModelScenario.createTwin("two deposits with receipts")
+            .withValue("balance:a1", 100)
+            .withRequests(
+                "/deposit?account=a1&amount=",
+                List.of("30", "50"),
+                (client, amount) -> {
+                  client.increment("balance:a1", Long.parseLong(amount));
+                  String balance = format.formatted(client.getNumber("balance:a1"));
+                  client.post("/receipts/charges", "account=a1&balance=" + balance, "");
+                  return "ok";
+                });
+    assertThat(scenario.judgeAllInterleavings(true)).noneMatch(Judgments::isProven);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"%d", "took %d units", "{\"message\":\"Updated %d rows.\"}"})
+  void doesNotProveAGuardedUpdateThatReturnsItsRowCount(String format) {
+    ModelScenario scenario =
+        ModelScenario.createTwin("two guarded decrements")
+            .withValue("stock:s1", 1)
+            .withRequests(
+                "/take?sku=s1&user=",
+                USERS,
+                (client, user) ->
+                    client.getNumber("stock:s1") < 1
+                        ? client.refuseRequest(409)
+                        : format.formatted(
+                            client.updateValue(
+                                "stock:s1",
+                                value -> Long.toString(Math.max(0, Long.parseLong(value) - 1)),
+                                /* guarded= */ true)));
+    assertThat(scenario.judgeAllInterleavings(true)).noneMatch(Judgments::isProven);
+  }
+
   private static ModelScenario createLastUnit(String sku) {
     return ModelScenario.createTwin("the last unit")
         .withValue("stock:" + sku, 1)
