@@ -1,9 +1,10 @@
 package io.raceproof.analysis.shard;
 
 import static io.raceproof.analysis.shard.AccessLog.NONE;
+import static io.raceproof.analysis.shard.ListHeads.GROUP_SIZE;
 
 import io.raceproof.analysis.shard.AccessLog.Link;
-import io.raceproof.analysis.shard.AccessLog.Mark;
+import io.raceproof.analysis.shard.PackedAccesses.Flag;
 import io.raceproof.protocol.codec.Hashing;
 import java.util.stream.LongStream;
 
@@ -17,9 +18,6 @@ final class AccessLinker {
   private static final int MAX_WALK_COUNT = 16;
   private static final long MAX_WALK_MICROS = 1_000_000;
 
-  /** The entries whose cache misses overlap. */
-  private static final int GROUP_SIZE = 256;
-
   private final AccessLog log;
   private final ListHeads keyHeads;
   private final ListHeads traceHeads;
@@ -30,8 +28,8 @@ final class AccessLinker {
 
   AccessLinker(AccessLog log) {
     this.log = log;
-    keyHeads = new ListHeads(log);
-    traceHeads = new ListHeads(log);
+    keyHeads = new ListHeads(log, index -> Hashing.mixBits(log.getKeyHash(index)));
+    traceHeads = new ListHeads(log, this::getTraceListId);
   }
 
   /** Links the entries that were appended since the previous call. */
@@ -69,7 +67,7 @@ final class AccessLinker {
     for (int offset = 0; offset < count; offset++) {
       listIds[offset] = Hashing.mixBits(log.getKeyHash(nextIndex + offset));
     }
-    keyHeads.prefetchSlots(listIds, count);
+    keyHeads.prefetchHeads(listIds, count);
     int repeatedCount = 0;
     for (int offset = 0; offset < count; offset++, nextIndex++) {
       long previousIndex = keyHeads.replaceHead(listIds[offset], nextIndex);
@@ -78,7 +76,6 @@ final class AccessLinker {
         previousIndexes[repeatedCount++] = previousIndex;
       }
     }
-    log.prefetchLinks(previousIndexes, repeatedCount);
     prefetchTraceHeads(repeatedCount);
     for (int offset = 0; offset < repeatedCount; offset++) {
       linkEntry(repeatedIndexes[offset], previousIndexes[offset]);
@@ -94,7 +91,7 @@ final class AccessLinker {
         listIds[count++] = getTraceListId(index);
       }
     }
-    traceHeads.prefetchSlots(listIds, count);
+    traceHeads.prefetchHeads(listIds, count);
   }
 
   private void linkEntry(long index, long previousIndex) {
@@ -128,10 +125,10 @@ final class AccessLinker {
       if (count == maxWalkCount) {
         log.markKeyEntries(
             previousIndex,
-            Mark.INDEXED_BY_TRACE,
+            Flag.INDEXED_BY_TRACE,
             entry -> traceHeads.replaceHead(getTraceListId(entry), entry));
       }
-      if (log.hasMark(olderIndex, Mark.INDEXED_BY_TRACE)) {
+      if (log.hasFlag(olderIndex, Flag.INDEXED_BY_TRACE)) {
         return traceHeads.getHead(getTraceListId(index));
       }
       olderIndex = log.getLink(olderIndex, Link.PREVIOUS_ON_KEY);

@@ -1,5 +1,14 @@
 package io.raceproof.analysis.shard;
 
+import static io.raceproof.analysis.shard.PackedAccesses.AGE_AND_OPERATION;
+import static io.raceproof.analysis.shard.PackedAccesses.DATA_AND_STATE;
+import static io.raceproof.analysis.shard.PackedAccesses.END_MICROS;
+import static io.raceproof.analysis.shard.PackedAccesses.FIRST_LINK_WORD;
+import static io.raceproof.analysis.shard.PackedAccesses.KEY_HASH;
+import static io.raceproof.analysis.shard.PackedAccesses.TRACE_ID;
+import static io.raceproof.analysis.shard.PackedAccesses.WORD_COUNT;
+
+import io.raceproof.analysis.shard.PackedAccesses.Flag;
 import io.raceproof.protocol.batch.AccessRecord;
 import io.raceproof.protocol.clock.Label;
 import io.raceproof.protocol.codec.ByteReader;
@@ -12,28 +21,32 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The accesses of the horizon. An entry's index never changes, and a link to a removed entry reads
- * as {@link #NONE}. Not thread-safe.
+ * The retained accesses. An entry's index never changes, and a link to a removed entry reads as
+ * {@link #NONE}. Every entry has four links among its words. Only an entry of a contended key gets
+ * an extension, with the other links and its variant. Not thread-safe.
  */
 final class AccessLog {
   static final long NONE = -1;
+
   private static final int CHUNK_SHIFT = 10;
   static final int CHUNK_ENTRY_COUNT = 1 << CHUNK_SHIFT;
 
-  /** The intrusive lists that run through the entries. */
+  /** The intrusive lists that run through the entries. Each link is an int32 distance. */
   enum Link {
-    /** The accesses of one trace to one key. */
-    PREVIOUS_IN_TRACE(0),
-    NEXT_IN_TRACE(1),
-    /** All writes to one key. */
-    PREVIOUS_WRITE(2),
-    NEXT_WRITE(3),
-    /** The pruned reads, or writes, of one key. */
-    OLDER_ON_KEY(4),
-    /** The pruned reads, or writes, of one field. */
-    OLDER_ON_FIELD(5),
     /** All accesses to one key. */
-    PREVIOUS_ON_KEY(6);
+    PREVIOUS_ON_KEY(0),
+    /** The accesses of one trace to one key. */
+    PREVIOUS_IN_TRACE(1),
+    NEXT_IN_TRACE(2),
+    /** All writes to one key. */
+    PREVIOUS_WRITE(3),
+    NEXT_WRITE(4),
+    /** The pruned reads, or writes, of one key. */
+    OLDER_ON_KEY(5),
+    /** The pruned reads, or writes, of one field. */
+    OLDER_ON_FIELD(6),
+    /** An earlier access to the key, with none of the {@link SeparateChecks} between the two. */
+    SKIP_TO_CHECK(7);
 
     private final int offset;
 
@@ -42,42 +55,40 @@ final class AccessLog {
     }
   }
 
-  /** Work that is done only for contended keys. An entry's mark implies its key's older ones'. */
-  enum Mark {
-    INDEXED_BY_TRACE(1),
-    IN_PRUNED_LISTS(2),
-    /** The ordered pass has a copy. */
-    COPIED(8);
+  private static final int FIXED_LINK_COUNT = 4;
+  private static final int VARIANT_OFFSET = 4;
+  private static final int EXTENSION_INT_COUNT = 5;
+  private static final int EXTENSION_NUMBER_SHIFT = 16;
+  private static final int MIN_EXTENSION_GROWTH = 32;
+  private static final int[] NO_EXTENSIONS = {};
+  private static final long[] NO_WORDS = {};
 
-    private final int flag;
+  /** The typical size of an entry with an extension. */
+  static final int CONTENDED_ENTRY_BYTES = 96;
 
-    Mark(int flag) {
-      this.flag = flag;
-    }
-  }
-
-  // After its links, an entry has one int32 with its marks, WRITE_FLAG and a digest of its variant.
-  private static final int STATE_OFFSET = 7;
-  private static final int INTS_PER_ENTRY = 8;
-  private static final int WRITE_FLAG = 4;
-  private static final int FLAG_MASK = 15;
-  static final int ENTRY_BYTES = PackedAccesses.ENTRY_BYTES + INTS_PER_ENTRY * Integer.BYTES;
   private static final int MAX_FREE_CHUNK_COUNT = 96;
 
   private static final class Chunk {
-    final PackedAccesses accesses = new PackedAccesses(CHUNK_ENTRY_COUNT);
-    final int[] links = new int[CHUNK_ENTRY_COUNT * INTS_PER_ENTRY];
-    long maxEndMicros = Long.MIN_VALUE;
+    final PackedAccesses accesses;
+    int[] extensions = NO_EXTENSIONS;
+    int extensionCount;
     long arrivalMicros;
 
-    /** The size of its labels, and of the operations that it was the first to use. */
-    long variableBytes;
+    Chunk(int dataBytes) {
+      accesses = new PackedAccesses(CHUNK_ENTRY_COUNT, dataBytes);
+    }
   }
+
+  private final SiteOperations operations;
 
   /** A ring whose length is a power of two. */
   private @Nullable Chunk[] chunks = new Chunk[1];
 
-  /** For each of {@link #chunks}: the latest end or trace start in it and all earlier chunks. */
+  // The next three arrays run parallel to `chunks`, which saves two cache misses on an old entry.
+  private long[][] chunkWords = new long[1][];
+  private long[] maxEndMicros = new long[1];
+
+  /** The latest end or trace start in a chunk and all earlier chunks. */
   private long[] reachedMicros = new long[1];
 
   /** Reuse spares the garbage collector from copying each chunk to the old generation. */
@@ -87,82 +98,94 @@ final class AccessLog {
   private long firstIndex;
   private long nextIndex;
   private long latestMicros = Long.MIN_VALUE;
+
+  /** The size of all extensions, and of the full chunks' data. */
   private long variableBytes;
+
+  private int lastDataBytes;
 
   /** Keeps the compiler from removing the loads of a prefetch. */
   @SuppressWarnings("UnusedVariable")
   private long prefetchedSum;
 
+  AccessLog(SiteOperations operations) {
+    this.operations = operations;
+  }
+
+  /** Takes over the source entry's reference to its operation. */
   void appendAccess(PackedAccesses source, int sourceSlot) {
     if (getSlot(nextIndex) == 0) {
       addChunk();
     }
-    Chunk chunk = getChunk(nextIndex);
-    chunk.accesses.addCopy(source, sourceSlot);
-    chunk.links[getStateOffset(nextIndex)] =
-        source.getOperation(sourceSlot).type.isWrite() ? WRITE_FLAG : 0;
-    long endMicros = source.getEndMicros(sourceSlot);
-    chunk.maxEndMicros = Math.max(chunk.maxEndMicros, endMicros);
-    latestMicros =
-        Math.max(latestMicros, Math.max(endMicros, source.getTraceStartMicros(sourceSlot)));
-    reachedMicros[getRingSlot(nextIndex)] = latestMicros;
-    chunk.variableBytes += source.getOperation(sourceSlot).chargeBytes();
-    if (getSlot(++nextIndex) == 0) {
-      chunk.variableBytes += chunk.accesses.getLabelCapacityBytes();
-      variableBytes += chunk.variableBytes;
+    long index = nextIndex++;
+    PackedAccesses accesses = getAccesses(index);
+    accesses.addCopy(source, sourceSlot);
+    int ringSlot = getRingSlot(index);
+    long endMicros = getEndMicros(index);
+    maxEndMicros[ringSlot] = Math.max(maxEndMicros[ringSlot], endMicros);
+    latestMicros = Math.max(latestMicros, Math.max(endMicros, getTraceStartMicros(index)));
+    reachedMicros[ringSlot] = latestMicros;
+    if (getSlot(nextIndex) == 0) {
+      accesses.trimData();
+      lastDataBytes = accesses.getDataCapacityBytes();
+      variableBytes += lastDataBytes;
     }
   }
 
   AccessRecord getAccess(long index) {
-    return getChunk(index).accesses.getAccess(getSlot(index));
+    return getAccesses(index).getAccess(getSlot(index), getOperation(index));
   }
 
   long getKeyHash(long index) {
-    return getChunk(index).accesses.getKeyHash(getSlot(index));
+    return getWord(index, KEY_HASH);
   }
 
   long getEndMicros(long index) {
-    return getChunk(index).accesses.getEndMicros(getSlot(index));
+    return getWord(index, END_MICROS);
   }
 
   long getTraceId(long index) {
-    return getChunk(index).accesses.getTraceId(getSlot(index));
+    return getWord(index, TRACE_ID);
   }
 
   int getFieldHash(long index) {
-    return getChunk(index).accesses.getFieldHash(getSlot(index));
+    return hasFlag(index, Flag.HAS_FIELD) ? getAccesses(index).getFieldHash(getSlot(index)) : 0;
   }
 
   long getStartMicros(long index) {
-    return getChunk(index).accesses.getStartMicros(getSlot(index));
+    return getAccesses(index).getStartMicros(getSlot(index));
   }
 
   long getTraceStartMicros(long index) {
-    return getChunk(index).accesses.getTraceStartMicros(getSlot(index));
+    return getEndMicros(index) - (getWord(index, AGE_AND_OPERATION) >> Integer.SIZE);
   }
 
   SiteOperation getOperation(long index) {
-    return getChunk(index).accesses.getOperation(getSlot(index));
+    return operations.getOperation((int) getWord(index, AGE_AND_OPERATION));
   }
 
   ValueSummary getBefore(long index) {
-    return getChunk(index).accesses.getBefore(getSlot(index));
+    return getAccesses(index).getBefore(getSlot(index));
   }
 
   ValueSummary getObserved(long index) {
-    return getChunk(index).accesses.getObserved(getSlot(index));
-  }
-
-  boolean isIndeterminate(long index) {
-    return getChunk(index).accesses.isIndeterminate(getSlot(index));
+    return getAccesses(index).getObserved(getSlot(index));
   }
 
   ValueSummary getAfter(long index) {
-    return getChunk(index).accesses.getAfter(getSlot(index));
+    return getAccesses(index).getAfter(getSlot(index));
+  }
+
+  int getEmitterDigest(long index) {
+    return getAccesses(index).getEmitterDigest(getSlot(index));
+  }
+
+  boolean isIndeterminate(long index) {
+    return hasFlag(index, Flag.INDETERMINATE);
   }
 
   boolean isWrite(long index) {
-    return (getState(index) & WRITE_FLAG) != 0;
+    return hasFlag(index, Flag.WRITE);
   }
 
   /** Returns the causal order of two entries of one trace. */
@@ -200,54 +223,53 @@ final class AccessLog {
 
   /** The bound of the chunk answers for an old entry without a cache miss. */
   boolean endsBefore(long index, long micros) {
-    return getChunk(index).maxEndMicros < micros || getEndMicros(index) < micros;
+    return maxEndMicros[getRingSlot(index)] < micros || getEndMicros(index) < micros;
   }
 
-  /** Returns an even digest of the variant id, or 0 before the entry is paired. */
+  /** Returns the last value of {@link #setVariantDigest}, or 0. */
   int getVariantDigest(long index) {
-    return getState(index) & ~FLAG_MASK;
+    return getExtension(index, VARIANT_OFFSET);
   }
 
-  /** Call it once for each entry. */
-  void setVariant(long index, long variantId) {
-    getChunk(index).links[getStateOffset(index)] |= (int) variantId & ~FLAG_MASK;
+  void setVariantDigest(long index, int digest) {
+    setExtension(index, VARIANT_OFFSET, digest);
   }
 
-  boolean hasFlag(long index, PackedAccesses.Flag flag) {
-    return getChunk(index).accesses.hasFlag(getSlot(index), flag);
+  boolean hasFlag(long index, Flag flag) {
+    return (getWord(index, DATA_AND_STATE) & flag.mask) != 0;
   }
 
-  void setFlag(long index, PackedAccesses.Flag flag) {
-    getChunk(index).accesses.setFlag(getSlot(index), flag);
+  void setFlag(long index, Flag flag) {
+    chunkWords[getRingSlot(index)][getSlot(index) * WORD_COUNT + DATA_AND_STATE] |= flag.mask;
   }
 
-  void updateFlag(long index, PackedAccesses.Flag flag, boolean present) {
-    if (present) {
+  void updateFlag(long index, Flag flag, boolean present) {
+    long state = getWord(index, DATA_AND_STATE);
+    setWord(index, DATA_AND_STATE, present ? state | flag.mask : state & ~flag.mask);
+  }
+
+  /** Sets {@code flag} if it is {@code present} or the entry at {@code previousIndex} has it. */
+  void inheritFlag(long index, long previousIndex, Flag flag, boolean present) {
+    if (present || (previousIndex != NONE && hasFlag(previousIndex, flag))) {
       setFlag(index, flag);
-    } else {
-      getChunk(index).accesses.clearFlag(getSlot(index), flag);
     }
   }
 
   void copyEntry(long index, ReorderBuffer target) {
-    target.addCopy(getChunk(index).accesses, getSlot(index));
-  }
-
-  boolean hasMark(long index, Mark mark) {
-    return (getState(index) & mark.flag) != 0;
+    target.addCopy(getAccesses(index), getSlot(index));
   }
 
   /**
-   * Marks a key's entries through {@code lastIndex}, and passes on those that were unmarked, oldest
-   * first.
+   * Sets {@code flag} on a key's entries through {@code lastIndex}, and passes on those that lacked
+   * it, oldest first.
    */
-  void markKeyEntries(long lastIndex, Mark mark, LongConsumer consumer) {
+  void markKeyEntries(long lastIndex, Flag flag, LongConsumer consumer) {
     long[] indexes = markedIndexes;
     int count = 0;
     for (long index = lastIndex;
-        index != NONE && !hasMark(index, mark);
+        index != NONE && !hasFlag(index, flag);
         index = getLink(index, Link.PREVIOUS_ON_KEY)) {
-      getChunk(index).links[getStateOffset(index)] |= mark.flag;
+      setFlag(index, flag);
       if (count == indexes.length) {
         indexes = Arrays.copyOf(indexes, 2 * count);
       }
@@ -259,32 +281,38 @@ final class AccessLog {
   }
 
   long getLink(long index, Link link) {
-    int distance = getChunk(index).links[getSlot(index) * INTS_PER_ENTRY + link.offset];
+    int distance = getDistance(index, link);
     return distance == 0 || index + distance < firstIndex ? NONE : index + distance;
   }
 
+  /** Whether the link has a target, even one that was removed since. */
+  boolean hasLink(long index, Link link) {
+    return getDistance(index, link) != 0;
+  }
+
   void setLink(long index, Link link, long targetIndex) {
-    getChunk(index).links[getSlot(index) * INTS_PER_ENTRY + link.offset] =
-        targetIndex == NONE ? 0 : Math.toIntExact(targetIndex - index);
+    int distance = targetIndex == NONE ? 0 : Math.toIntExact(targetIndex - index);
+    if (link.offset >= FIXED_LINK_COUNT) {
+      setExtension(index, link.offset - FIXED_LINK_COUNT, distance);
+      return;
+    }
+    int offset = FIRST_LINK_WORD + (link.offset >> 1);
+    int shift = (link.offset & 1) * Integer.SIZE;
+    setWord(
+        index,
+        offset,
+        (getWord(index, offset) & ~(0xffff_ffffL << shift))
+            | (Integer.toUnsignedLong(distance) << shift));
   }
 
   /**
-   * Loads the links of {@code indexes} in a loop without dependencies, so that their cache misses
+   * Loads the entries at {@code indexes} in a loop without dependencies, so that their cache misses
    * overlap.
    */
-  void prefetchLinks(long[] indexes, int count) {
+  void prefetchEntries(long[] indexes, int count) {
     long sum = 0;
     for (int offset = 0; offset < count; offset++) {
-      sum += getState(indexes[offset]);
-    }
-    prefetchedSum += sum;
-  }
-
-  void prefetchChunk(long index) {
-    Chunk chunk = getChunk(index);
-    long sum = chunk.accesses.prefetchWords();
-    for (int offset = 0; offset < chunk.links.length; offset += 2 * INTS_PER_ENTRY) {
-      sum += chunk.links[offset];
+      sum += getWord(indexes[offset], 0) + getWord(indexes[offset], WORD_COUNT - 1);
     }
     prefetchedSum += sum;
   }
@@ -302,12 +330,12 @@ final class AccessLog {
   }
 
   long getBytes() {
-    return getSize() * ENTRY_BYTES + variableBytes;
+    return getSize() * PackedAccesses.FIXED_BYTES + variableBytes;
   }
 
   /** Returns the latest end time in the first chunk. */
   long getFirstChunkEndMicros() {
-    return getChunk(firstIndex).maxEndMicros;
+    return maxEndMicros[getRingSlot(firstIndex)];
   }
 
   /** Records that the entries from {@code fromIndex} on arrived at the watermark {@code micros}. */
@@ -327,51 +355,114 @@ final class AccessLog {
   /** Removes the first chunk, which must be full. */
   void removeFirstChunk() {
     Chunk chunk = getChunk(firstIndex);
+    for (int slot = 0; slot < CHUNK_ENTRY_COUNT; slot++) {
+      operations.releaseOperation(chunk.accesses.getOperationId(slot));
+    }
     chunks[getRingSlot(firstIndex)] = null;
-    variableBytes -= chunk.variableBytes;
+    chunkWords[getRingSlot(firstIndex)] = NO_WORDS;
+    variableBytes -=
+        chunk.accesses.getDataCapacityBytes() + (long) chunk.extensions.length * Integer.BYTES;
     if (freeChunks.size() < MAX_FREE_CHUNK_COUNT) {
       chunk.accesses.clear();
-      chunk.variableBytes = 0;
-      Arrays.fill(chunk.links, 0);
-      chunk.maxEndMicros = Long.MIN_VALUE;
+      chunk.extensions = NO_EXTENSIONS;
+      chunk.extensionCount = 0;
       freeChunks.addLast(chunk);
     }
     firstIndex += CHUNK_ENTRY_COUNT;
+  }
+
+  private int getDistance(long index, Link link) {
+    if (link.offset >= FIXED_LINK_COUNT) {
+      return getExtension(index, link.offset - FIXED_LINK_COUNT);
+    }
+    long pair = getWord(index, FIRST_LINK_WORD + (link.offset >> 1));
+    return (int) (pair >> ((link.offset & 1) * Integer.SIZE));
+  }
+
+  /** Returns the number of the entry's extension in its chunk, from 1, or 0 if it has none. */
+  private int getExtensionNumber(long index) {
+    return (int) getWord(index, DATA_AND_STATE) >>> EXTENSION_NUMBER_SHIFT;
+  }
+
+  private int getExtension(long index, int offset) {
+    int number = getExtensionNumber(index);
+    return number == 0
+        ? 0
+        : getChunk(index).extensions[(number - 1) * EXTENSION_INT_COUNT + offset];
+  }
+
+  private void setExtension(long index, int offset, int value) {
+    int number = getExtensionNumber(index);
+    if (number == 0 && value == 0) {
+      return;
+    }
+    Chunk chunk = getChunk(index);
+    if (number == 0) {
+      number = addExtension(chunk);
+      setWord(
+          index,
+          DATA_AND_STATE,
+          getWord(index, DATA_AND_STATE) | ((long) number << EXTENSION_NUMBER_SHIFT));
+    }
+    chunk.extensions[(number - 1) * EXTENSION_INT_COUNT + offset] = value;
+  }
+
+  private int addExtension(Chunk chunk) {
+    int count = chunk.extensionCount;
+    if (count * EXTENSION_INT_COUNT == chunk.extensions.length) {
+      int capacity = Math.min(CHUNK_ENTRY_COUNT, count + Math.max(MIN_EXTENSION_GROWTH, count / 2));
+      chunk.extensions = Arrays.copyOf(chunk.extensions, capacity * EXTENSION_INT_COUNT);
+      variableBytes += (long) (capacity - count) * EXTENSION_INT_COUNT * Integer.BYTES;
+    }
+    return ++chunk.extensionCount;
   }
 
   private void addChunk() {
     if (getSize() >> CHUNK_SHIFT == chunks.length) {
       growRing();
     }
-    chunks[getRingSlot(nextIndex)] = freeChunks.isEmpty() ? new Chunk() : freeChunks.removeLast();
+    Chunk chunk = freeChunks.isEmpty() ? new Chunk(lastDataBytes) : freeChunks.removeLast();
+    int ringSlot = getRingSlot(nextIndex);
+    chunks[ringSlot] = chunk;
+    chunkWords[ringSlot] = chunk.accesses.getWords();
+    maxEndMicros[ringSlot] = Long.MIN_VALUE;
   }
 
+  /** A chunk's slot in the doubled ring is its old slot in one of the halves. */
   private void growRing() {
-    @Nullable Chunk[] oldChunks = chunks;
-    long[] oldMicros = reachedMicros;
-    chunks = new Chunk[2 * oldChunks.length];
-    reachedMicros = new long[chunks.length];
+    int oldLength = chunks.length;
+    chunks = Arrays.copyOf(chunks, 2 * oldLength);
+    chunkWords = Arrays.copyOf(chunkWords, chunks.length);
+    maxEndMicros = Arrays.copyOf(maxEndMicros, chunks.length);
+    reachedMicros = Arrays.copyOf(reachedMicros, chunks.length);
     for (long index = firstIndex; index < nextIndex; index += CHUNK_ENTRY_COUNT) {
       int slot = getRingSlot(index);
-      chunks[slot] = oldChunks[slot % oldChunks.length];
-      reachedMicros[slot] = oldMicros[slot % oldChunks.length];
+      if (slot >= oldLength) {
+        int oldSlot = slot - oldLength;
+        chunks[slot] = chunks[oldSlot];
+        chunkWords[slot] = chunkWords[oldSlot];
+        maxEndMicros[slot] = maxEndMicros[oldSlot];
+        reachedMicros[slot] = reachedMicros[oldSlot];
+        chunks[oldSlot] = null;
+        chunkWords[oldSlot] = NO_WORDS;
+      }
     }
   }
 
-  int getEmitterDigest(long index) {
-    return getChunk(index).accesses.getEmitterDigest(getSlot(index));
-  }
-
   private ByteReader openLabel(long index) {
-    return getChunk(index).accesses.openLabel(getSlot(index));
+    return getAccesses(index).openLabel(getSlot(index));
   }
 
-  private int getState(long index) {
-    return getChunk(index).links[getStateOffset(index)];
+  private long getWord(long index, int offset) {
+    return chunkWords[getRingSlot(index)][getSlot(index) * WORD_COUNT + offset];
   }
 
-  private static int getStateOffset(long index) {
-    return getSlot(index) * INTS_PER_ENTRY + STATE_OFFSET;
+  private void setWord(long index, int offset, long word) {
+    chunkWords[getRingSlot(index)][getSlot(index) * WORD_COUNT + offset] = word;
+  }
+
+  private PackedAccesses getAccesses(long index) {
+    return getChunk(index).accesses;
   }
 
   private Chunk getChunk(long index) {
@@ -379,7 +470,7 @@ final class AccessLog {
   }
 
   private int getRingSlot(long index) {
-    return (int) (index >> CHUNK_SHIFT) & (chunks.length - 1);
+    return (int) (index >> CHUNK_SHIFT) & (chunkWords.length - 1);
   }
 
   private static int getSlot(long index) {

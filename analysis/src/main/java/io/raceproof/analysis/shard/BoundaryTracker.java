@@ -77,8 +77,7 @@ final class BoundaryTracker {
           ValueKind.getDelta(
               log.getBefore(index), sameField ? read : ValueSummary.UNKNOWN, log.getAfter(index));
       log.getOperation(basisIndex)
-          .profile
-          .getCheckedRange()
+          .checkedRange
           .addValue(read.number() + delta, log.getKeyHash(index));
     }
   }

@@ -28,7 +28,8 @@ final class ConflictFinder {
 
   private final AccessLog log;
   private final ContentionFilter filter;
-  private final ListHeads heads;
+  private final ListHeads keyHeads;
+  private final ListHeads fieldHeads;
   private final ParticipantCursor partners;
   private final long horizonMicros;
   private final Consumer<Conflict> consumer;
@@ -57,7 +58,8 @@ final class ConflictFinder {
     this.log = log;
     this.filter = new ContentionFilter(log, horizonMicros);
     this.variants = new ScannedVariants(log);
-    this.heads = new ListHeads(log);
+    this.keyHeads = createHeads(AccessLog.Link.OLDER_ON_KEY);
+    this.fieldHeads = createHeads(AccessLog.Link.OLDER_ON_FIELD);
     this.partners = new ParticipantCursor(log);
     this.horizonMicros = horizonMicros;
     this.consumer = consumer;
@@ -68,9 +70,9 @@ final class ConflictFinder {
   void registerEntry(ParticipantCursor cursor) {
     long index = cursor.getIndex();
     filter.observeEntry(index);
-    log.setVariant(index, cursor.getPruningId());
-    inheritFlag(index, Flag.TRACE_FORKED, cursor.getConcurrentCount() > 0);
-    inheritFlag(index, Flag.TRACE_WROTE, log.isWrite(index));
+    long previousIndex = log.getLink(index, AccessLog.Link.PREVIOUS_IN_TRACE);
+    log.inheritFlag(index, previousIndex, Flag.TRACE_FORKED, cursor.getConcurrentCount() > 0);
+    log.inheritFlag(index, previousIndex, Flag.TRACE_WROTE, log.isWrite(index));
   }
 
   /** Reports the conflicts of the access at {@code cursor} with those passed before it. */
@@ -133,25 +135,27 @@ final class ConflictFinder {
 
   /** Empties the pruned lists to which the entry at {@code index} belongs. */
   void removeLists(long index) {
-    heads.removeList(getListId(index, AccessLog.Link.OLDER_ON_KEY, log.isWrite(index)));
-    heads.removeList(getListId(index, AccessLog.Link.OLDER_ON_FIELD, log.isWrite(index)));
+    keyHeads.removeList(getListId(index, AccessLog.Link.OLDER_ON_KEY, log.isWrite(index)));
+    fieldHeads.removeList(getListId(index, AccessLog.Link.OLDER_ON_FIELD, log.isWrite(index)));
   }
 
   long getBytes() {
-    return heads.getBytes();
+    return keyHeads.getBytes() + fieldHeads.getBytes();
   }
 
-  private void inheritFlag(long index, Flag flag, boolean present) {
-    long previousIndex = log.getLink(index, AccessLog.Link.PREVIOUS_IN_TRACE);
-    if (present || (previousIndex != AccessLog.NONE && log.hasFlag(previousIndex, flag))) {
-      log.setFlag(index, flag);
-    }
+  private ListHeads createHeads(AccessLog.Link link) {
+    return new ListHeads(log, index -> getListId(index, link, log.isWrite(index)));
+  }
+
+  private ListHeads getHeads(AccessLog.Link link) {
+    return link == AccessLog.Link.OLDER_ON_KEY ? keyHeads : fieldHeads;
   }
 
   private void pairAccess(ParticipantCursor cursor) {
     skipBudget = Math.min(MAX_SKIP_BUDGET, skipBudget + SKIP_BUDGET_PER_PAIRING);
     searchBudget = Math.min(MAX_SKIP_BUDGET, searchBudget + SKIP_BUDGET_PER_PAIRING);
     Participant current = cursor.toParticipant();
+    cursor.storeVariantDigest();
     AccessRecord access = current.access();
     recentParticipants[(int) (current.index() % PARTICIPANT_CACHE_SIZE)] = current;
     for (int offset = 0; offset < cursor.getConcurrentCount(); offset++) {
@@ -171,7 +175,7 @@ final class ConflictFinder {
   private void insertEntriesThrough(long lastIndex) {
     log.markKeyEntries(
         lastIndex,
-        AccessLog.Mark.IN_PRUNED_LISTS,
+        Flag.IN_PRUNED_LISTS,
         index -> {
           insertEntry(index, AccessLog.Link.OLDER_ON_KEY);
           if (log.getFieldHash(index) != 0) {
@@ -208,7 +212,7 @@ final class ConflictFinder {
     boolean wholeKeyOnly = link == AccessLog.Link.OLDER_ON_KEY && current.access().fieldHash() != 0;
     variants.clear();
     long newerIndex = AccessLog.NONE;
-    for (long index = heads.getHead(listId);
+    for (long index = getHeads(link).getHead(listId);
         index != AccessLog.NONE;
         index = log.getLink(index, link)) {
       if (skipBudget > 0 && isSequentialSuccessor(index, current.index())) {
@@ -268,7 +272,7 @@ final class ConflictFinder {
   /** Inserts by end time. Only an access that arrived behind the watermark passes any entry. */
   private void insertEntry(long index, AccessLog.Link link) {
     long listId = getListId(index, link, log.isWrite(index));
-    long headIndex = heads.replaceHead(listId, index);
+    long headIndex = getHeads(link).replaceHead(listId, index);
     long newerIndex = AccessLog.NONE;
     long olderIndex = headIndex;
     variants.clear();
@@ -286,7 +290,7 @@ final class ConflictFinder {
     log.setLink(index, link, olderIndex);
     if (newerIndex != AccessLog.NONE) {
       log.setLink(newerIndex, link, index);
-      heads.replaceHead(listId, headIndex);
+      getHeads(link).replaceHead(listId, headIndex);
     }
   }
 

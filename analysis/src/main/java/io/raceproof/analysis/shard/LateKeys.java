@@ -63,7 +63,7 @@ final class LateKeys {
     }
     nextRoundMicros = watermarkMicros + ROUND_INTERVAL_MICROS;
     long remainingCount =
-        Math.min(MAX_ENTRY_COUNT, Math.max(0, availableBytes) / AccessLog.ENTRY_BYTES);
+        Math.min(MAX_ENTRY_COUNT, Math.max(0, availableBytes) / AccessLog.CONTENDED_ENTRY_BYTES);
     Set<Long> requeuedKeys = new HashSet<>();
     for (Map.Entry<Long, LateEntry> key : earliestByKey.entrySet()) {
       long maxCount = remainingCount / 2;
@@ -92,8 +92,7 @@ final class LateKeys {
     }
     for (int offset = sourceIndexes.length - 1; offset >= 0; offset--) {
       long index = sourceIndexes[offset];
-      if (sourceLog.hasMark(index, AccessLog.Mark.COPIED)
-          && sourceLog.getEndMicros(index) <= throughMicros) {
+      if (sourceLog.hasFlag(index, Flag.COPIED) && sourceLog.getEndMicros(index) <= throughMicros) {
         sourceLog.updateFlag(
             index,
             Flag.PARTNER_ONLY,

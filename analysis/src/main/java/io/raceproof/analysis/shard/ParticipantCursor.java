@@ -2,12 +2,12 @@ package io.raceproof.analysis.shard;
 
 import static io.raceproof.analysis.shard.AccessLog.NONE;
 
+import io.raceproof.analysis.shard.PackedAccesses.Flag;
 import io.raceproof.protocol.batch.AccessRecord;
 import io.raceproof.protocol.clock.Label;
 import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Increment;
-import io.raceproof.protocol.event.ValueSummary;
 import java.util.EnumSet;
 import java.util.List;
 
@@ -102,14 +102,26 @@ final class ParticipantCursor {
   }
 
   /**
-   * Extends the variant id by what else decides whether a pair conflicts, and in which class: a
-   * check before the access, and the kind of the value that this side read.
+   * Stores an even, nonzero digest in the log. It extends the variant id by what else decides
+   * whether a pair conflicts, and in which class: a check before the access, and the kind of the
+   * value that this side read.
    */
-  long getPruningId() {
+  void storeVariantDigest() {
     long readIndex = log.isWrite(index) ? basisIndex : index;
     ValueKind kind =
         readIndex == NONE ? ValueKind.OTHER : ValueKind.of(log.getBefore(readIndex), -1, -1);
-    return Hashing.combineHashes(getVariantId(), kind.name().hashCode() * 2L + (checked ? 1 : 0));
+    long id =
+        Hashing.combineHashes(getVariantId(), kind.name().hashCode() * 2L + (checked ? 1 : 0));
+    log.setVariantDigest(index, ((int) id << 2) | 2);
+  }
+
+  /** Returns an entry's {@link #storeVariantDigest digest}, and moves there if it had none yet. */
+  int loadVariantDigest(long entryIndex) {
+    if (log.getVariantDigest(entryIndex) == 0) {
+      moveTo(entryIndex);
+      storeVariantDigest();
+    }
+    return log.getVariantDigest(entryIndex);
   }
 
   /** Returns the index of a write that follows this access, or {@link AccessLog#NONE}. */
@@ -134,9 +146,7 @@ final class ParticipantCursor {
 
   /** Code that finds its key absent may make other calls, even with the same accesses. */
   long getPathId() {
-    return log.getBefore(firstIndex).kind() == ValueSummary.Kind.ABSENT
-        ? ~codeStepSum
-        : codeStepSum;
+    return log.hasFlag(firstIndex, Flag.FOUND_ABSENT) ? ~codeStepSum : codeStepSum;
   }
 
   long getVariantId() {

@@ -19,10 +19,14 @@ final class ReorderBuffer {
 
   static final long BUCKET_MICROS = 1L << BUCKET_SHIFT;
 
+  /** The typical size of an access, with its share of the unused capacity. */
+  private static final int PENDING_ACCESS_BYTES = 108;
+
   private static final int CACHE_SIZE = 1024;
   private static final int MAX_FREE_BUCKET_COUNT = 128;
   private static final int MAX_REUSED_BUCKET_SIZE = 4096;
 
+  private final SiteOperations operations;
   private final TreeMap<Long, PackedAccesses> buckets = new TreeMap<>();
   private final Deque<PackedAccesses> freeBuckets = new ArrayDeque<>();
 
@@ -37,6 +41,11 @@ final class ReorderBuffer {
   private long[] scratchKeys = new long[0];
   private long size;
 
+  ReorderBuffer(SiteOperations operations) {
+    this.operations = operations;
+  }
+
+  /** Takes over one reference to {@code operation}. */
   void addAccess(AccessView access, SiteOperation operation) {
     obtainBucket(access.getEndMicros()).addAccess(access, operation);
     size++;
@@ -44,6 +53,7 @@ final class ReorderBuffer {
 
   void addCopy(PackedAccesses source, int sourceSlot) {
     obtainBucket(source.getEndMicros(sourceSlot)).addCopy(source, sourceSlot);
+    operations.retainOperation(source.getOperationId(sourceSlot));
     size++;
   }
 
@@ -55,7 +65,8 @@ final class ReorderBuffer {
       bucket =
           buckets.computeIfAbsent(
               bucketId,
-              unused -> freeBuckets.isEmpty() ? new PackedAccesses(2) : freeBuckets.removeLast());
+              unused ->
+                  freeBuckets.isEmpty() ? new PackedAccesses(2, 0) : freeBuckets.removeLast());
       cachedBuckets[slot] = bucket;
       cachedBucketIds[slot] = bucketId;
     }
@@ -63,7 +74,7 @@ final class ReorderBuffer {
   }
 
   long getBytes() {
-    return size * PackedAccesses.ENTRY_BYTES * 3 / 2;
+    return size * PENDING_ACCESS_BYTES;
   }
 
   boolean hasBucketBefore(long micros) {

@@ -24,6 +24,7 @@ final class ScannedVariants {
   }
 
   private final AccessLog log;
+  private final ParticipantCursor cursor;
   private final int[] variantDigests = new int[MAX_SLOT_COUNT];
   private final long[] fieldDigests = new long[MAX_SLOT_COUNT];
   private final long[] traceIds = new long[MAX_SLOT_COUNT];
@@ -33,6 +34,7 @@ final class ScannedVariants {
 
   ScannedVariants(AccessLog log) {
     this.log = log;
+    cursor = new ParticipantCursor(log);
   }
 
   void clear() {
@@ -45,7 +47,7 @@ final class ScannedVariants {
   }
 
   Retention decideRetention(long index, long currentTraceId) {
-    int variantDigest = log.getVariantDigest(index) + (log.getFieldHash(index) == 0 ? 0 : 1);
+    int variantDigest = cursor.loadVariantDigest(index) + (log.getFieldHash(index) == 0 ? 0 : 1);
     long fieldDigest = digestFields(index);
     long traceId = log.getTraceId(index);
     int fieldSetCount = 0;

@@ -16,7 +16,7 @@ final class SeparateChecks {
   private static final int MAX_SITE_CHECK_COUNT = 6;
   private static final int MAX_CHECK_COUNT = 24;
 
-  /** How many accesses before a write may be searched for its checks. */
+  /** How many steps a search for the checks of a write may take. */
   private static final int MAX_CHECK_WALK_COUNT = 1 << 14;
 
   private static final int WALK_BUDGET_PER_ACCESS = 4;
@@ -28,6 +28,7 @@ final class SeparateChecks {
   private final long[] checkIndexes = new long[MAX_CHECK_COUNT];
   private final boolean orderedPass;
   private int checkCount;
+  private int walkCount;
 
   /** The steps that searches may still take past {@link #MAX_WALK_COUNT} each. */
   private int walkBudget = MAX_WALK_BUDGET;
@@ -117,17 +118,16 @@ final class SeparateChecks {
    */
   private long loadChecks(long writeIndex, int maxWalkCount, boolean all) {
     checkCount = 0;
+    walkCount = 0;
     long sharedIndex = AccessLog.NONE;
-    long index = log.getLink(writeIndex, AccessLog.Link.PREVIOUS_ON_KEY);
     long fromMicros = log.getEndMicros(writeIndex) - horizonMicros;
-    for (int count = 0;
-        count < maxWalkCount
-            && (all || sharedIndex == AccessLog.NONE)
-            && checkCount < MAX_CHECK_COUNT
-            && log.reachesTime(index, fromMicros);
-        count++) {
-      walkBudget -= count < MAX_WALK_COUNT ? 0 : 1;
-      if (isCheck(index) && shareField(index, writeIndex)) {
+    for (long index = writeIndex;
+        (all || sharedIndex == AccessLog.NONE) && checkCount < MAX_CHECK_COUNT; ) {
+      index = findPreviousCheck(index, fromMicros, maxWalkCount);
+      if (index == AccessLog.NONE) {
+        break;
+      }
+      if (shareField(index, writeIndex)) {
         int siteCheckCount = countChecks(log.getOperation(index).stepHash);
         if (siteCheckCount < MAX_SITE_CHECK_COUNT) {
           checkIndexes[checkCount++] = index;
@@ -136,9 +136,38 @@ final class SeparateChecks {
           sharedIndex = index;
         }
       }
-      index = log.getLink(index, AccessLog.Link.PREVIOUS_ON_KEY);
     }
+    walkBudget -= Math.max(0, walkCount - MAX_WALK_COUNT);
     return sharedIndex;
+  }
+
+  /**
+   * Returns the key's latest check before {@code startIndex}, or {@code NONE} past a limit. An
+   * entry that is no check never becomes one, so a skip link records how far the walk got, and no
+   * later walk repeats it.
+   */
+  private long findPreviousCheck(long startIndex, long fromMicros, int maxWalkCount) {
+    long checkIndex = AccessLog.NONE;
+    long lastIndex = startIndex;
+    while (checkIndex == AccessLog.NONE && walkCount < maxWalkCount) {
+      long index =
+          log.getLink(
+              lastIndex,
+              log.hasLink(lastIndex, AccessLog.Link.SKIP_TO_CHECK)
+                  ? AccessLog.Link.SKIP_TO_CHECK
+                  : AccessLog.Link.PREVIOUS_ON_KEY);
+      if (!log.reachesTime(index, fromMicros)) {
+        break;
+      }
+      walkCount++;
+      lastIndex = index;
+      checkIndex = isCheck(index) ? index : AccessLog.NONE;
+    }
+    if (lastIndex != startIndex
+        && lastIndex != log.getLink(startIndex, AccessLog.Link.PREVIOUS_ON_KEY)) {
+      log.setLink(startIndex, AccessLog.Link.SKIP_TO_CHECK, lastIndex);
+    }
+    return checkIndex;
   }
 
   private int countChecks(long stepHash) {

@@ -40,15 +40,16 @@ final class ShardPass {
   private final long retentionMicros;
   private final WitnessListener listener;
   private final SiteProfiles profiles;
+  private final SiteOperations operations;
 
   /** Receives the keys that have an access out of order. Null in the ordered pass itself. */
   private final @Nullable ShardPass orderedPass;
 
-  private final ReorderBuffer pending = new ReorderBuffer();
-  private final AccessLog log = new AccessLog();
-  private final AccessLinker linker = new AccessLinker(log);
-  private final ParticipantCursor cursor = new ParticipantCursor(log);
-  private final HotKeyCounter hotKeys = new HotKeyCounter();
+  private final ReorderBuffer pending;
+  private final AccessLog log;
+  private final AccessLinker linker;
+  private final ParticipantCursor cursor;
+  private final HotKeyCounter hotKeys;
   private final ConflictFinder finder;
   private final LateKeys lateKeys;
   private final SeparateChecks separateChecks;
@@ -74,6 +75,12 @@ final class ShardPass {
     this.listener = listener;
     this.profiles = profiles;
     this.orderedPass = orderedPass;
+    operations = orderedPass == null ? new SiteOperations(profiles) : orderedPass.operations;
+    pending = new ReorderBuffer(operations);
+    log = new AccessLog(operations);
+    linker = new AccessLinker(log);
+    cursor = new ParticipantCursor(log);
+    hotKeys = new HotKeyCounter(log);
     horizonMicros = limits.horizonMicros();
     retentionMicros = isOrderedPass() ? horizonMicros : limits.retentionMicros();
     publisher =
@@ -92,7 +99,11 @@ final class ShardPass {
   }
 
   void addAccess(AccessView access) {
-    pending.addAccess(access, profiles.registerAccess(access));
+    SiteOperation operation = operations.acquireOperation(access.getSite(), access.getType());
+    if (!operation.patternRecorded) {
+      profiles.recordPattern(operation, access);
+    }
+    pending.addAccess(access, operation);
     limitPendingBytes();
   }
 
@@ -181,14 +192,18 @@ final class ShardPass {
     log.setArrivalMicros(fromIndex, watermarkMicros);
     linker.linkNewEntries();
     for (long index = fromIndex; index < log.getNextIndex(); index++) {
-      hotKeys.countAccess(log.getKeyHash(index), log.getOperation(index).patternId);
-      if (isOutOfOrder(index, log.getLink(index, Link.PREVIOUS_ON_KEY))
+      hotKeys.countAccess(index);
+      long previousIndex = log.getLink(index, Link.PREVIOUS_ON_KEY);
+      if (isOutOfOrder(index, previousIndex)
           || isOutOfOrder(index, findPairedInTrace(index))
           || (isOrderedPass() && log.hasFlag(index, Flag.OUT_OF_ORDER))) {
         markOutOfOrder(index);
       } else if (isOrderedPass() && continuesBacklog(index)) {
         log.setFlag(index, Flag.OUT_OF_ORDER);
       }
+      log.inheritFlag(
+          index, previousIndex, Flag.KEY_DISORDERED, log.hasFlag(index, Flag.OUT_OF_ORDER));
+      log.inheritFlag(index, previousIndex, Flag.KEY_WRITTEN, log.isWrite(index));
     }
     while (log.getSize() > MAX_LOG_SIZE
         || (log.getSize() > MIN_LOG_SIZE && getBytes() > memoryBytes)) {
@@ -242,7 +257,7 @@ final class ShardPass {
         + log.getBytes()
         + linker.getBytes()
         + finder.getBytes()
-        + (orderedPass == null ? 0 : orderedPass.getBytes());
+        + (orderedPass == null ? 0 : orderedPass.getBytes() + operations.getBytes());
   }
 
   /** Pairs first whatever could still need the chunk. */
@@ -263,9 +278,6 @@ final class ShardPass {
 
   private void pairNextAccess() {
     long index = nextPairedIndex++;
-    if (index % AccessLog.CHUNK_ENTRY_COUNT == 0) {
-      log.prefetchChunk(index);
-    }
     cursor.moveTo(index);
     finder.registerEntry(cursor);
     if (log.hasFlag(index, Flag.PARTNER_ONLY)) {
@@ -286,13 +298,16 @@ final class ShardPass {
     }
   }
 
-  /** Copies a key's retained entries at its first access out of order, and then each later one. */
+  /**
+   * Copies a key's retained entries once it has a write and an access out of order, and then each
+   * later one. The order of reads alone decides nothing.
+   */
   private void copyIfOutOfOrder(long index, ShardPass target) {
-    long previousIndex = log.getLink(index, Link.PREVIOUS_ON_KEY);
-    boolean keyCopied = previousIndex != NONE && log.hasMark(previousIndex, AccessLog.Mark.COPIED);
-    if (!keyCopied && !log.hasFlag(index, Flag.OUT_OF_ORDER)) {
+    if (!log.hasFlag(index, Flag.KEY_DISORDERED) || !log.hasFlag(index, Flag.KEY_WRITTEN)) {
       return;
     }
+    long previousIndex = log.getLink(index, Link.PREVIOUS_ON_KEY);
+    boolean keyCopied = previousIndex != NONE && log.hasFlag(previousIndex, Flag.COPIED);
     // Even if no newer entry precedes it there, the target may have removed its partners.
     boolean behindTarget =
         keyCopied
@@ -303,7 +318,7 @@ final class ShardPass {
         Math.min(log.getEndMicros(index), target.watermarkMicros) - LOOKAHEAD_MICROS;
     log.markKeyEntries(
         index,
-        AccessLog.Mark.COPIED,
+        Flag.COPIED,
         entry -> {
           if (log.endsBefore(entry, affectedMicros)) {
             log.setFlag(entry, Flag.PARTNER_ONLY);

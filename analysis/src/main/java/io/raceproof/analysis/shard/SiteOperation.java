@@ -12,16 +12,18 @@ final class SiteOperation {
   /** A path's example is replaced about once per second. */
   private static final int EXAMPLE_PERIOD_SHIFT = 20;
 
-  /** The size of an instance and its {@link AccessSite}. */
-  private static final int INSTANCE_BYTES = 184;
-
   private static final int MAX_SAMPLE_COUNT = 128;
-  private static final int MAX_VALUE_CHECK_COUNT = 16;
 
-  final long id;
+  // In steps through the log.
+  private static final int VALUE_CHECK_QUOTA = 256;
+  private static final int MIN_VALUE_CHECK_COST = 16;
+
+  final int id;
+  final long hash;
   final AccessSite site;
   final AccessType type;
   final SiteProfile profile;
+  final ValueRange checkedRange;
   final long patternId;
   final long stepHash;
 
@@ -34,21 +36,25 @@ final class SiteOperation {
   /** Whether no further access can change whether the site's pattern is rewritten. */
   boolean patternRecorded;
 
-  private boolean charged;
+  /** Whether the hash table of {@link SiteOperations} holds this instance. */
+  boolean interned = true;
+
   private long examplePathId;
   private int examplePeriod;
   private int valueCheckPeriod;
-  private int valueCheckCount;
+  private long valueCheckCost;
 
   // For the first pass and for the ordered pass.
   private final int[] samplePeriods = new int[2];
   private final int[] sampleCounts = new int[2];
 
-  SiteOperation(AccessSite site, AccessType type, SiteProfile profile) {
+  SiteOperation(int id, AccessSite site, AccessType type, SiteProfile profile) {
+    this.id = id;
     this.site = site;
     this.type = type;
     this.profile = profile;
-    id = computeId(site, type);
+    checkedRange = profile.getCheckedRange();
+    hash = computeHash(site, type);
     patternId = site.patternId();
     taskDigest = digestTask(site);
     stepHash = Hashing.combineHashes(site.siteId(), type.name().hashCode());
@@ -57,22 +63,10 @@ final class SiteOperation {
 
   /** Returns a 64-bit hash that stands for the operation, as ids do everywhere in analysis. */
   @SuppressWarnings("EnumOrdinal")
-  static long computeId(AccessSite site, AccessType type) {
+  static long computeHash(AccessSite site, AccessType type) {
     return Hashing.combineHashes(
         Hashing.combineHashes(site.siteId(), site.patternId()),
         (digestTask(site) << 8) + type.ordinal() * 2L + (site.derivedValues() ? 1 : 0));
-  }
-
-  /**
-   * Returns this instance's size at the first call and then 0. Where ids are words, each key has
-   * its own.
-   */
-  int chargeBytes() {
-    if (charged) {
-      return 0;
-    }
-    charged = true;
-    return INSTANCE_BYTES;
   }
 
   boolean isDetached() {
@@ -91,14 +85,20 @@ final class SiteOperation {
     return sampleCounts[pass]++ < MAX_SAMPLE_COUNT;
   }
 
-  /** Admits a few accesses in each period to {@link UnexplainedValueFinder}. */
-  boolean tryValueCheck(long endMicros) {
+  /** Whether {@link UnexplainedValueFinder} may examine an access. It gets a few in each period. */
+  boolean hasValueCheckQuota(long endMicros) {
     int period = (int) (endMicros >> EXAMPLE_PERIOD_SHIFT);
     if (period > valueCheckPeriod) {
+      valueCheckCost =
+          Math.max(0, valueCheckCost - ((long) period - valueCheckPeriod) * VALUE_CHECK_QUOTA);
       valueCheckPeriod = period;
-      valueCheckCount = 0;
     }
-    return valueCheckCount++ < MAX_VALUE_CHECK_COUNT;
+    return valueCheckCost < VALUE_CHECK_QUOTA;
+  }
+
+  /** A long search takes the quota of later periods, so that a hot key starves no other site. */
+  void chargeValueCheck(long stepCount) {
+    valueCheckCost += Math.max(MIN_VALUE_CHECK_COST, stepCount);
   }
 
   /** Records a trace whose path on its key started with this operation. */

@@ -30,11 +30,6 @@ final class SiteProfiles {
   private final GenerationalMap<SiteProfile> profiles = new GenerationalMap<>(MAX_SITE_COUNT);
   private final GenerationalMap<PathExamples> pathsByCode = new GenerationalMap<>(MAX_SITE_COUNT);
 
-  /** Open addressing. A table that is a quarter full is replaced by an empty one. */
-  private @Nullable SiteOperation[] operations = new SiteOperation[1024];
-
-  private int operationCount;
-
   SiteProfile getProfile(AccessRecord access) {
     long siteId = access.site().siteId();
     int slot = (int) siteId & (CACHE_SIZE - 1);
@@ -53,36 +48,17 @@ final class SiteProfiles {
         () -> new SiteProfile(pathsByCode.getOrCreate(site.codeId(), PathExamples::new)));
   }
 
-  /** Records the access's pattern, and returns its shared operation. */
-  SiteOperation registerAccess(AccessView access) {
-    SiteOperation operation = internOperation(access.getSite(), access.getType());
-    if (!operation.patternRecorded) {
-      recordPattern(operation, access.getSite().patternId(), isRewrite(access));
-    }
-    return operation;
+  /** Records the pattern of {@code site}, and returns the site's profile. */
+  SiteProfile registerSite(AccessSite site) {
+    SiteProfile profile = loadProfile(site);
+    profile.addPattern(site.patternId());
+    return profile;
   }
 
-  private SiteOperation internOperation(AccessSite site, AccessType type) {
-    long id = SiteOperation.computeId(site, type);
-    int slot = (int) id;
-    for (SiteOperation known;
-        (known = operations[slot & (operations.length - 1)]) != null;
-        slot++) {
-      if (known.id == id) {
-        return known;
-      }
-    }
-    SiteOperation operation = new SiteOperation(site, type, loadProfile(site));
-    operation.profile.addPattern(site.patternId());
-    operations[slot & (operations.length - 1)] = operation;
-    if (++operationCount > operations.length / 4) {
-      operations = new SiteOperation[Math.min(2 * operations.length, 4 * MAX_SITE_COUNT)];
-      operationCount = 0;
-    }
-    return operation;
-  }
-
-  private void recordPattern(SiteOperation operation, long patternId, boolean rewrite) {
+  /** Records whether {@code access} rewrites a key of its pattern. */
+  void recordPattern(SiteOperation operation, AccessView access) {
+    long patternId = operation.patternId;
+    boolean rewrite = isRewrite(access);
     boolean known = hasSeenPattern(patternId);
     int maxPatternCount =
         operation.profile.hasUnboundedPatterns() ? MAX_UNBOUNDED_PATTERN_COUNT : MAX_PATTERN_COUNT;

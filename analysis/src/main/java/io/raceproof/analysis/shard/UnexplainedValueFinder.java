@@ -65,13 +65,15 @@ final class UnexplainedValueFinder {
     SiteOperation operation = log.getOperation(index);
     if (operation.site.derivedValues()
         || explainer.getStepCount() >= stepLimit
-        || !explainer.showsValue(index)
-        || !operation.tryValueCheck(log.getEndMicros(index))) {
+        || !operation.hasValueCheckQuota(log.getEndMicros(index))
+        || !explainer.showsValue(index)) {
       return;
     }
-    if (explainer.findUnexplainedSince(index) != EXPLAINED && hasFreeSlot(operation.patternId)) {
+    long startStepCount = explainer.getStepCount();
+    if (hasFreeSlot(operation.patternId) && explainer.findUnexplainedSince(index) != EXPLAINED) {
       suspects.add(new Suspect(index, log.getAccess(index)));
     }
+    operation.chargeValueCheck(explainer.getStepCount() - startStepCount);
   }
 
   /** Notes that the log has lost accesses that ended through {@code micros}. */
@@ -123,8 +125,10 @@ final class UnexplainedValueFinder {
   }
 
   private boolean hasFreeSlot(long patternId) {
-    return suspects.size() < MAX_SUSPECT_COUNT
-        && suspects.stream().filter(suspect -> suspect.access.patternId() == patternId).count()
-            < MAX_SUSPECTS_PER_PATTERN;
+    int patternSuspectCount = 0;
+    for (Suspect suspect : suspects) {
+      patternSuspectCount += suspect.access.patternId() == patternId ? 1 : 0;
+    }
+    return suspects.size() < MAX_SUSPECT_COUNT && patternSuspectCount < MAX_SUSPECTS_PER_PATTERN;
   }
 }

@@ -1,5 +1,6 @@
 package io.raceproof.analysis.shard;
 
+import io.raceproof.analysis.shard.PackedAccesses.Flag;
 import io.raceproof.protocol.batch.AccessRecord;
 import io.raceproof.protocol.event.EventId;
 import io.raceproof.protocol.witness.Anomaly;
@@ -98,8 +99,8 @@ final class WitnessPublisher {
   private boolean isInOrderedPass(Conflict conflict) {
     long index = conflict.later().index();
     return index >= log.getFirstIndex()
-        && log.hasMark(index, AccessLog.Mark.COPIED)
-        && !log.hasFlag(index, PackedAccesses.Flag.PARTNER_ONLY);
+        && log.hasFlag(index, Flag.COPIED)
+        && !log.hasFlag(index, Flag.PARTNER_ONLY);
   }
 
   /**
@@ -124,7 +125,7 @@ final class WitnessPublisher {
             && !log.endsBefore(index, readMicros);
         count++) {
       AccessRecord write = log.getAccess(index);
-      if (log.getVariantDigest(index) == log.getVariantDigest(lost.index())
+      if (cursor.loadVariantDigest(index) == cursor.loadVariantDigest(lost.index())
           && write.position().startMicros() > readMicros
           && write.position().traceId() != overwrite.getPosition().traceId()
           && write.overlapsField(overwrite.access())

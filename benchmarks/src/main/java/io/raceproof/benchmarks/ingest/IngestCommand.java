@@ -48,6 +48,7 @@ public final class IngestCommand implements Callable<Integer> {
       long writtenBytes,
       int planted,
       int found,
+      long medianCandidateMillis,
       long maxCandidateMillis,
       List<String> alerts) {}
 
@@ -64,6 +65,13 @@ public final class IngestCommand implements Callable<Integer> {
       paramLabel = "N",
       description = "Events per second and emitter. Default: ${DEFAULT-VALUE}.")
   long emitterRate = 2000;
+
+  @Option(
+      names = "--late-percent",
+      paramLabel = "P",
+      description =
+          "The share of accesses that arrive 1 to 10 s behind the seals. Default: ${DEFAULT-VALUE}.")
+  int latePercent;
 
   @Option(
       names = "--servers",
@@ -135,6 +143,10 @@ public final class IngestCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--emitters, --emitter-rate, --seconds and --kafka-partitions must be positive, and --warm-up-seconds not negative");
     }
+    if (latePercent < 0 || latePercent > 100) {
+      throw new IllegalArgumentException(
+          "--late-percent must be from 0 to 100, found " + latePercent);
+    }
     if (serverCount < 2 || serverCount >= ClusterPlan.DATA_PORT_OFFSET) {
       throw new IllegalArgumentException(
           "--servers must be from 2 to "
@@ -146,7 +158,8 @@ public final class IngestCommand implements Callable<Integer> {
         "bench: encoding %,d events/s for %,d emitters%n",
         emitterCount * emitterRate, emitterCount);
     List<BatchCycle> cycles =
-        Traffic.createCycles(benchOptions.getSeed(), emitterCount, emitterCount * emitterRate);
+        Traffic.createCycles(
+            benchOptions.getSeed(), emitterCount, emitterCount * emitterRate, latePercent);
     boolean local = collectorAddresses.isEmpty();
     RaceproofResult raceproof;
     try (JavaProcesses processes =
@@ -208,7 +221,8 @@ public final class IngestCommand implements Callable<Integer> {
           writtenBytes,
           conflicts.getPlantedCount(),
           conflicts.getFoundCount(),
-          conflicts.getMaxDelayMillis(),
+          conflicts.getDelayMillis(50),
+          conflicts.getDelayMillis(100),
           status.alerts());
     }
   }

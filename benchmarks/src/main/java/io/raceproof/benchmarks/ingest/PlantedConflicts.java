@@ -122,8 +122,12 @@ final class PlantedConflicts implements AutoCloseable {
         .sum();
   }
 
-  long getMaxDelayMillis() {
-    return TimeUnit.MICROSECONDS.toMillis(delayMicrosByKey.values().stream().reduce(0L, Math::max));
+  /** Returns a percentile of the time from a conflict to its lease, or 0 if none was found. */
+  long getDelayMillis(int percentile) {
+    List<Long> delays = delayMicrosByKey.values().stream().sorted().toList();
+    return delays.isEmpty()
+        ? 0
+        : TimeUnit.MICROSECONDS.toMillis(delays.get((delays.size() - 1) * percentile / 100));
   }
 
   @Override

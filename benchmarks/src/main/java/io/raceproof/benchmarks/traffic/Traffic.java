@@ -33,6 +33,7 @@ public final class Traffic {
   private static final int EVENTS_PER_HOP = 6;
 
   private static final int MAX_SERVICE_COUNT = 400;
+  private static final int MAX_LATE_CYCLE_COUNT = 10;
 
   private record CallTree(int serviceIndex, int depth, List<CallTree> callees) {}
 
@@ -45,11 +46,13 @@ public final class Traffic {
 
   private final SplittableRandom random;
   private final int serviceCount;
+  private final int latePercent;
   private final List<List<Recording>> recordings;
   private int nextServiceIndex;
   private long eventCount;
 
-  private Traffic(long seed, int emitterCount) {
+  private Traffic(long seed, int emitterCount, int latePercent) {
+    this.latePercent = latePercent;
     random = new SplittableRandom(seed);
     serviceCount = Math.min(MAX_SERVICE_COUNT, emitterCount);
     recordings = Stream.<List<Recording>>generate(ArrayList::new).limit(emitterCount).toList();
@@ -57,7 +60,16 @@ public final class Traffic {
 
   /** Returns the batches of each emitter, which together hold {@code eventsPerSecond}. */
   public static List<BatchCycle> createCycles(long seed, int emitterCount, long eventsPerSecond) {
-    Traffic traffic = new Traffic(seed, emitterCount);
+    return createCycles(seed, emitterCount, eventsPerSecond, 0);
+  }
+
+  /**
+   * As {@link #createCycles(long, int, long)}, but the services' events of {@code latePercent} of
+   * the hops are sent 1 to {@value #MAX_LATE_CYCLE_COUNT} s late, while the seals advance.
+   */
+  public static List<BatchCycle> createCycles(
+      long seed, int emitterCount, long eventsPerSecond, int latePercent) {
+    Traffic traffic = new Traffic(seed, emitterCount, latePercent);
     // A smaller fleet has fewer flows, so that each service keeps its number of call sites.
     int flowCount = Math.max(1, FLOW_COUNT * traffic.serviceCount / MAX_SERVICE_COUNT);
     List<CallTree> flows = Stream.generate(traffic::createFlow).limit(flowCount).toList();
@@ -112,6 +124,13 @@ public final class Traffic {
     return hop;
   }
 
+  /** Returns {@code hop}, or its occurrence in an earlier cycle if it is drawn as late. */
+  private Hop delayHop(Hop hop, SplittableRandom emitterRandom) {
+    return latePercent > 0 && emitterRandom.nextInt(100) < latePercent
+        ? hop.shiftCycles(-emitterRandom.nextInt(1, MAX_LATE_CYCLE_COUNT + 1))
+        : hop;
+  }
+
   private BatchCycle encodeCycle(int emitterIndex, SplittableRandom emitterRandom) {
     String service = Hop.getServiceName(emitterIndex % serviceCount);
     long emitterId = emitterRandom.nextLong();
@@ -137,7 +156,7 @@ public final class Traffic {
       for (Recording recording : recordingsByBatch.getOrDefault(index, List.of())) {
         (recording.caller
                 ? List.of(recording.hop.createCall(origin))
-                : recording.hop.createServiceEvents(origin, emitterRandom))
+                : delayHop(recording.hop, emitterRandom).createServiceEvents(origin, emitterRandom))
             .forEach(writer::addEvent);
       }
       batches.add(

@@ -11,7 +11,7 @@ import io.raceproof.protocol.event.ValueSummary;
 
 /**
  * A reusable view of one encoded {@link AccessRecord}. It validates the whole access but leaves its
- * label encoded, and is valid until its next read. Not thread-safe.
+ * label and values encoded, and is valid until its next read. Not thread-safe.
  *
  * <pre>
  * access = key hash (int64), site, trace id (int64), start time (int64), tail
@@ -21,6 +21,7 @@ import io.raceproof.protocol.event.ValueSummary;
  */
 public final class AccessView {
   private static final AccessType[] TYPES = AccessType.values();
+  private static final ValueSummary.Kind[] KINDS = ValueSummary.Kind.values();
   private static final AccessSite NO_SITE = new AccessSite(0, 0, 0, 0, false, false);
   private static final int TYPE_MASK = 0x0f;
   private static final int FIELD_FLAG = 0x10;
@@ -30,8 +31,6 @@ public final class AccessView {
 
   private byte[] array = Bytes.EMPTY.unwrap();
   private AccessSite site = NO_SITE;
-  private ValueSummary before = ValueSummary.UNKNOWN;
-  private ValueSummary after = ValueSummary.UNKNOWN;
   private long emitterId;
   private long keyHash;
   private long traceId;
@@ -44,6 +43,9 @@ public final class AccessView {
   private int tailLength;
   private int labelOffset;
   private int labelLength;
+  private int durationOffset;
+  private int observedOffset;
+  private int afterOffset;
 
   public static AccessView of(AccessRecord access) {
     return of(access, ValueSummary.UNKNOWN);
@@ -81,9 +83,22 @@ public final class AccessView {
     writer.writeRaw(array, tailOffset, tailLength);
   }
 
-  /** Writes what {@link Label#writeTo} would. */
-  public void writeLabel(ByteWriter writer) {
-    writer.writeRaw(array, labelOffset, labelLength);
+  public int getLabelLength() {
+    return labelLength;
+  }
+
+  /** Copies the {@link #getLabelLength} bytes that {@link Label#writeTo} would write. */
+  public void copyLabel(byte[] target, int targetOffset) {
+    System.arraycopy(array, labelOffset, target, targetOffset, labelLength);
+  }
+
+  public int getResultLength() {
+    return tailOffset + tailLength - durationOffset;
+  }
+
+  /** Copies the last {@link #getResultLength} bytes of the tail: the duration and the values. */
+  public void copyResult(byte[] target, int targetOffset) {
+    System.arraycopy(array, durationOffset, target, targetOffset, getResultLength());
   }
 
   public AccessRecord toRecord() {
@@ -95,7 +110,7 @@ public final class AccessView {
         getType(),
         new Position(traceId, label, traceStartMicros, startMicros, endMicros),
         getBefore(),
-        after,
+        getAfter(),
         isIndeterminate());
   }
 
@@ -141,7 +156,7 @@ public final class AccessView {
   }
 
   public ValueSummary getBefore() {
-    return hasPreImage() ? ValueSummary.UNKNOWN : before;
+    return hasPreImage() ? ValueSummary.UNKNOWN : getObserved();
   }
 
   /** Whether {@link #getObserved} is a probe's result, which another write may have followed. */
@@ -151,11 +166,21 @@ public final class AccessView {
 
   /** Returns the value before, or else the pre-image. */
   public ValueSummary getObserved() {
-    return before;
+    return readValue(observedOffset);
+  }
+
+  /** Returns the kind of {@link #getObserved} without decoding the value. */
+  public ValueSummary.Kind getObservedKind() {
+    return KINDS[array[observedOffset]];
+  }
+
+  /** Whether {@link #getAfter} equals {@link #getObserved} and is therefore not encoded. */
+  public boolean isUnchanged() {
+    return (flags & UNCHANGED_FLAG) != 0;
   }
 
   public ValueSummary getAfter() {
-    return after;
+    return readValue(afterOffset);
   }
 
   public boolean isIndeterminate() {
@@ -181,10 +206,20 @@ public final class AccessView {
     Label.skipEncoded(reader);
     labelLength = reader.position() - labelOffset;
     traceStartMicros = startMicros - reader.readSignedVarLong();
+    durationOffset = reader.position();
     endMicros = startMicros + reader.readSignedVarLong();
-    before = ValueSummary.readFrom(reader);
-    after = (flags & UNCHANGED_FLAG) != 0 ? before : ValueSummary.readFrom(reader);
+    observedOffset = reader.position();
+    ValueSummary.skipEncoded(reader);
+    afterOffset = observedOffset;
+    if (!isUnchanged()) {
+      afterOffset = reader.position();
+      ValueSummary.skipEncoded(reader);
+    }
     tailLength = reader.position() - tailOffset;
+  }
+
+  private ValueSummary readValue(int offset) {
+    return ValueSummary.readFrom(new ByteReader(array, offset, tailOffset + tailLength - offset));
   }
 
   @SuppressWarnings("EnumOrdinal")

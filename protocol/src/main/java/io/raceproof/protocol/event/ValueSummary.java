@@ -69,6 +69,17 @@ public record ValueSummary(Kind kind, int digest, long number) {
     };
   }
 
+  /** Accepts exactly what {@link #readFrom} does, without allocating. */
+  public static void skipEncoded(ByteReader reader) {
+    Kind kind = reader.readEnum(KINDS);
+    if (kind == Kind.DOCUMENT || kind == Kind.OPAQUE) {
+      reader.skipBytes(Integer.BYTES);
+    }
+    if (kind == Kind.DOCUMENT || kind == Kind.NUMBER) {
+      reader.readVarLong();
+    }
+  }
+
   public void writeTo(ByteWriter writer) {
     writer.writeEnum(kind);
     if (kind == Kind.DOCUMENT || kind == Kind.OPAQUE) {
