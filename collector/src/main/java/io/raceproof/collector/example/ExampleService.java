@@ -32,7 +32,6 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -63,12 +62,17 @@ public final class ExampleService implements ExampleHolder {
     void findEvents(List<LookupKey> keys, Consumer<List<Event>> onResult);
   }
 
+  /** Finds each site's latest read of some keys in this collector's shards. */
+  public interface ReadLookup {
+    void findLatestReads(List<Long> keyHashes, Consumer<List<AccessRecord>> onResult);
+  }
+
   private record Pending(SiteSampler.Sample sample, int attemptIndex, long dueMicros) {}
 
   private final Scheduler scheduler;
   private final Worker worker;
   private final EventLookup lookup;
-  private final LongFunction<List<AccessRecord>> latestReads;
+  private final ReadLookup latestReads;
   private final ExampleStore store;
   private final ExampleScrubber scrubber;
   private final SiteSampler sampler = new SiteSampler();
@@ -84,18 +88,13 @@ public final class ExampleService implements ExampleHolder {
   /** A queued update holds its traces, so no fetch starts meanwhile. */
   private int queuedUpdateCount;
 
-  /**
-   * Loads the examples in {@code directory}, which blocks.
-   *
-   * @param latestReads returns, for a key hash, each site's latest read that this collector's
-   *     shards hold
-   */
+  /** Loads the examples in {@code directory}, which blocks. */
   public ExampleService(
       Path directory,
       Scheduler scheduler,
       Worker worker,
       EventLookup lookup,
-      LongFunction<List<AccessRecord>> latestReads)
+      ReadLookup latestReads)
       throws IOException {
     this.scheduler = scheduler;
     this.worker = worker;
@@ -123,7 +122,12 @@ public final class ExampleService implements ExampleHolder {
   @Override
   public List<Example> listExamples(List<Resource> keys) {
     CompletableFuture<List<Example>> onSameKeys = new CompletableFuture<>();
-    scheduler.scheduleTask(0, () -> fetchLatestReads(keys, onSameKeys));
+    scheduler.scheduleTask(
+        0,
+        () ->
+            latestReads.findLatestReads(
+                keys.stream().map(Resource::hashKey).toList(),
+                reads -> fetchReaders(keys, reads, onSameKeys)));
     return Stream.concat(
             onSameKeys
                 .completeOnTimeout(List.of(), SAME_KEY_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
@@ -181,10 +185,10 @@ public final class ExampleService implements ExampleHolder {
     return store.listSites(cursor);
   }
 
-  private void fetchLatestReads(List<Resource> keys, CompletableFuture<List<Example>> result) {
+  private void fetchReaders(
+      List<Resource> keys, List<AccessRecord> reads, CompletableFuture<List<Example>> result) {
     Map<Long, Long> startMicrosByTrace = new HashMap<>();
-    keys.stream()
-        .flatMap(key -> latestReads.apply(key.hashKey()).stream())
+    reads.stream()
         .limit(MAX_TRACES_PER_FETCH)
         .forEach(
             read ->

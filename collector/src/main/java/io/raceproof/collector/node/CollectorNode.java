@@ -124,7 +124,13 @@ public final class CollectorNode {
             windows::getView,
             lateAccesses::overlapsWitness,
             coverageGaps::addGap);
-    shards = new ShardHost(peers, settings, lateAccesses, candidates::addWitness);
+    shards =
+        new ShardHost(
+            peers,
+            settings,
+            platform.createWorker("analysis"),
+            lateAccesses,
+            candidates::addWitness);
     lookupServer =
         new LookupServer(log, peers, platform.createWorker("lookup"), replicator::reportUnreadable);
     controller =
@@ -157,7 +163,7 @@ public final class CollectorNode {
                     keys,
                     found -> onResult.accept(found.events()),
                     () -> onResult.accept(List.of())),
-            shards::listLatestReads);
+            shards::findLatestReads);
     log.setAppendListener(examples::observeBatch);
     return examples;
   }
@@ -234,9 +240,8 @@ public final class CollectorNode {
 
   private void handleFenced(Member sender, PeerMessage.Fenced message) {
     if (message instanceof PeerMessage.ShuffleRequest request) {
-      shards.addChunks(request.chunks());
+      shards.handleRequest(sender, request);
       request.receipts().forEach(owner.getSeals()::addReceipt);
-      peers.sendMessage(sender, new PeerMessage.ShuffleReply(request.epoch(), request.roundId()));
     } else if (message instanceof PeerMessage.ShuffleReply reply) {
       shuffler.handleReply(sender, reply);
     } else if (message instanceof PeerMessage.Progress progress) {
@@ -323,9 +328,8 @@ public final class CollectorNode {
   }
 
   private void advanceAnalysis() {
-    shards.advanceWatermark(peers.getMinimum(PeerMessage.Progress::sealedMicros));
+    shards.advanceWatermark(unrecordedWriters);
     candidates.advanceWitnesses(peers.getMaximum(PeerMessage.Progress::deletedThroughMicros));
-    shards.checkUnexplainedValues(unrecordedWriters);
     missingBatches.checkView(windows.getView());
     long awaitedMicros = candidates.getEarliestAwaitedMicros();
     // A witness's related traces may be a horizon older.

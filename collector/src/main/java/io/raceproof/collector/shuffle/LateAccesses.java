@@ -16,7 +16,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Remembers the accesses that the log received after their window's deadline, for as long as it
- * retains their batches. Confined to the collector's thread.
+ * retains their batches. Thread-safe.
  */
 public final class LateAccesses {
   private static final int MAX_EMITTER_COUNT = 64;
@@ -50,9 +50,12 @@ public final class LateAccesses {
 
   /** Records an access that ended at {@code endMicros}, if its batch was received late. */
   void observeAccess(BatchId id, long receivedMicros, long endMicros) {
-    if (receivedMicros - endMicros <= deadlineMicros) {
-      return;
+    if (receivedMicros - endMicros > deadlineMicros) {
+      addAccess(id, receivedMicros, endMicros);
     }
+  }
+
+  private synchronized void addAccess(BatchId id, long receivedMicros, long endMicros) {
     receivedMicrosByWindow.merge(Windows.getStart(endMicros), receivedMicros, Math::max);
     if (receivedMicros - endMicros > retentionMicros
         && (expiredByEmitter.size() < MAX_EMITTER_COUNT
@@ -65,20 +68,20 @@ public final class LateAccesses {
   }
 
   /** Whether a late access lies in one of the windows of {@code witness}. */
-  public boolean overlapsWitness(Witness witness) {
+  public synchronized boolean overlapsWitness(Witness witness) {
     Long windowMicros = receivedMicrosByWindow.ceilingKey(Windows.getStart(witness.startMicros()));
     return windowMicros != null && windowMicros <= witness.endMicros();
   }
 
   /** Forgets the batches that the log's retention has passed at {@code watermarkMicros}. */
-  void advanceTo(long watermarkMicros) {
+  synchronized void advanceTo(long watermarkMicros) {
     long retainedMicros = watermarkMicros - retentionMicros;
     receivedMicrosByWindow.values().removeIf(micros -> micros < retainedMicros);
     expiredByEmitter.values().removeIf(batches -> batches.receivedMicros < retainedMicros);
   }
 
   /** Returns a defect for each emitter whose accesses came too late to meet all their partners. */
-  public List<WindowDefect> listDefects() {
+  public synchronized List<WindowDefect> listDefects() {
     return expiredByEmitter.entrySet().stream()
         .map(entry -> createDefect(entry.getKey(), entry.getValue()))
         .toList();

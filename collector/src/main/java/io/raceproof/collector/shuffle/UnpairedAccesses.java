@@ -20,7 +20,7 @@ import java.util.function.LongPredicate;
 
 /**
  * Makes incomplete witnesses of the accesses that arrive after retention has removed their possible
- * partners. Each pairs one access with itself. Confined to the collector's thread.
+ * partners. Each pairs one access with itself. Confined to the analysis thread.
  */
 final class UnpairedAccesses {
   private static final int MAX_SITE_COUNT = 1 << 14;

@@ -92,7 +92,7 @@ class ExampleServiceTest {
                                       .anyMatch(link -> ids.contains(link.messageId())))
                       .toList());
             },
-            keyHash -> latestReads);
+            (keyHashes, onResult) -> onResult.accept(latestReads));
   }
 
   @Test
@@ -344,7 +344,11 @@ class ExampleServiceTest {
 
   private ExampleService createPeerService(Path peerDirectory) throws IOException {
     return new ExampleService(
-        peerDirectory, scheduler, scheduler, (keys, onResult) -> {}, keyHash -> List.of());
+        peerDirectory,
+        scheduler,
+        scheduler,
+        (keys, onResult) -> {},
+        (keyHashes, onResult) -> onResult.accept(List.of()));
   }
 
   private List<Trace> findTraces(String key) throws IOException {

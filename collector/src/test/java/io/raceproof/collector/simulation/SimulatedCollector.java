@@ -104,13 +104,16 @@ final class SimulatedCollector implements CollectorRegistry, CandidateSink {
     node.startTimers();
   }
 
-  /** The scrubber draws no random delay, so that it does not change a seed's history. */
+  /**
+   * Analysis and the scrubber draw no random delay, so that they do not change a seed's history.
+   */
   private Worker createWorker(String name) {
     return switch (name) {
       case "log" ->
           process.createWorker(
               () -> cluster.network.drawDelayMicros() + diskDelayMicros,
               getDisk()::takeWriteMicros);
+      case "analysis" -> process.createWorker(() -> 0, () -> 0);
       case "scrub" -> process.createWorker(() -> SCRUB_READ_MICROS + readDelayMicros, () -> 0);
       default ->
           process.createWorker(
