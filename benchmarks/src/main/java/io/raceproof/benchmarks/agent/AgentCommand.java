@@ -31,33 +31,23 @@ public final class AgentCommand implements Callable<Integer> {
   @Option(names = "--agent", description = "The agent jar to measure.")
   private Path agentJar = AGENT_JAR;
 
-  @Option(names = "--max-lines", description = "Limit on the lines of 100 bytes in a request.")
-  private int maxLineCount = CartLoad.Settings.DEFAULT_MAX_LINE_COUNT;
-
   @Option(
       names = "--compare",
       description = "Another build of the agent jar to measure. Repeatable.")
   private List<Path> comparedJars = new ArrayList<>();
 
-  /** Added values are medians over the rounds of the difference from the bare service. */
+  /** {@code overheads} has one element for each variant but the bare one. */
   record Result(
-      double baselineCpuMicros,
-      double addedCpuMicros,
-      double otelAddedCpuMicros,
+      List<Variant.Result> variants,
       double contextBytesMean,
-      double addedP99Micros,
-      double otelAddedP99Micros,
-      List<Variant.Result> variants) {}
+      Estimate baselineCpuMicros,
+      List<Overhead> overheads) {}
 
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     rounds.checkOptions();
     System.setProperty("sun.net.httpserver.nodelay", "true");
-    BenchOptions.requirePositive("--max-lines", maxLineCount);
-    CartLoad.Settings loadSettings = new CartLoad.Settings(options.getSeed(), maxLineCount);
     try (Dependencies dependencies = new Dependencies()) {
-      List<Variant> variants = new ArrayList<>();
-      String collector = dependencies.getCollectorAddress();
       Function<String, List<String>> arguments =
           port ->
               List.of(
@@ -65,54 +55,45 @@ public final class AgentCommand implements Callable<Integer> {
                   port,
                   "" + dependencies.getRedisPort(),
                   "" + dependencies.getHttpPort());
-      try {
-        variants.add(new Variant("bare", List.of(), arguments, dependencies, loadSettings));
-        Variant otel =
-            new Variant(
-                "opentelemetry",
-                getOtelOptions(dependencies),
-                arguments,
-                dependencies,
-                loadSettings);
-        variants.add(otel);
-        int firstRecorderIndex = variants.size();
-        variants.add(
-            new Variant(
-                "raceproof",
-                getRaceproofOptions(agentJar, collector),
-                arguments,
-                dependencies,
-                loadSettings));
-        for (Path jar : comparedJars) {
-          variants.add(
-              new Variant(
-                  jar.toString(),
-                  getRaceproofOptions(jar, collector),
-                  arguments,
-                  dependencies,
-                  loadSettings));
-        }
-        options.printResult(summarize(rounds.measureVariants(variants), dependencies));
-        return checkExports(
-                dependencies, otel, variants.subList(firstRecorderIndex, variants.size()))
-            ? 0
-            : 1;
-      } finally {
-        variants.forEach(Variant::close);
+      List<Variant.Specification> specifications = new ArrayList<>();
+      specifications.add(new Variant.Specification("bare", List.of(), arguments));
+      specifications.add(
+          new Variant.Specification("opentelemetry", getOtelOptions(dependencies), arguments));
+      specifications.add(specifyRecorder("raceproof", agentJar, dependencies, arguments));
+      for (Path jar : comparedJars) {
+        specifications.add(
+            specifyRecorder(
+                "compared-" + (specifications.size() - 2), jar, dependencies, arguments));
       }
+      List<Variant.Result> variants =
+          rounds.measureVariants(specifications, dependencies, options.getSeed());
+      Variant.Result bare = variants.get(0);
+      options.printResult(
+          new Result(
+              variants,
+              dependencies.getMeanContextBytes(),
+              Estimate.of(bare.cpuMicros()),
+              variants.stream()
+                  .skip(1)
+                  .map(variant -> Overhead.of(variant, bare, dependencies))
+                  .toList()));
+      return checkExports(dependencies, variants.get(1), variants.subList(2, variants.size()))
+          ? 0
+          : 1;
     }
   }
 
   /** An agent that records less than it should must not look cheap. */
   private static boolean checkExports(
-      Dependencies dependencies, Variant otel, List<Variant> recorders) throws IOException {
-    long requestCount = recorders.stream().mapToLong(Variant::getSentRequestCount).sum();
+      Dependencies dependencies, Variant.Result otel, List<Variant.Result> recorders)
+      throws IOException {
+    long requestCount = recorders.stream().mapToLong(Variant.Result::sentRequestCount).sum();
     long expectedEventCount = requestCount * EVENTS_PER_REQUEST;
     boolean complete =
         dependencies.waitForEventCount(expectedEventCount)
             && dependencies.getEventCount() == expectedEventCount
             && dependencies.getSpanByteCount()
-                >= otel.getSentRequestCount() * MIN_SPAN_BYTES_PER_REQUEST;
+                >= otel.sentRequestCount() * MIN_SPAN_BYTES_PER_REQUEST;
     if (!complete) {
       System.err.printf(
           "bench: %d requests gave %d of %d events and %d bytes of spans%n",
@@ -124,10 +105,17 @@ public final class AgentCommand implements Callable<Integer> {
     return complete;
   }
 
-  static List<String> getRaceproofOptions(Path jar, String collectorAddress) {
+  /** The variant's {@code name} is also its service's, so that its batches are counted apart. */
+  static Variant.Specification specifyRecorder(
+      String name, Path jar, Dependencies dependencies, Function<String, List<String>> arguments) {
+    return new Variant.Specification(
+        name, getRaceproofOptions(jar, name, dependencies.getCollectorAddress()), arguments);
+  }
+
+  static List<String> getRaceproofOptions(Path jar, String service, String collectorAddress) {
     return List.of(
         "-javaagent:" + jar,
-        "-Draceproof.service=cart",
+        "-Draceproof.service=" + service,
         "-Draceproof.collectors=" + collectorAddress);
   }
 
@@ -142,19 +130,5 @@ public final class AgentCommand implements Callable<Integer> {
         "-Dotel.bsp.schedule.delay=250",
         "-Dotel.bsp.max.queue.size=65536",
         "-Dotel.exporter.otlp.endpoint=http://127.0.0.1:" + dependencies.getHttpPort());
-  }
-
-  private static Result summarize(List<Variant.Result> variants, Dependencies dependencies) {
-    Variant.Result bare = variants.get(0);
-    Variant.Result otel = variants.get(1);
-    Variant.Result raceproof = variants.get(2);
-    return new Result(
-        Rounds.computeMedian(bare.cpuMicros()),
-        Rounds.computeMedianDifference(raceproof.cpuMicros(), bare.cpuMicros()),
-        Rounds.computeMedianDifference(otel.cpuMicros(), bare.cpuMicros()),
-        dependencies.getMeanContextBytes(),
-        Rounds.computeMedianDifference(raceproof.p99Micros(), bare.p99Micros()),
-        Rounds.computeMedianDifference(otel.p99Micros(), bare.p99Micros()),
-        variants);
   }
 }

@@ -4,7 +4,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.raceproof.emitter.LoopbackCollector;
+import io.raceproof.protocol.batch.Batch;
 import io.raceproof.protocol.clock.CausalContext;
+import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.server.rpc.Polling;
 import java.io.IOException;
@@ -14,6 +16,8 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
@@ -22,15 +26,13 @@ import org.jspecify.annotations.Nullable;
 /** What the measured services talk to: Redis, a pricing service, and both agents' sinks. */
 final class Dependencies implements AutoCloseable {
   private final LongAdder eventCount = new LongAdder();
+  private final Map<String, LongAdder> batchBytesByService = new ConcurrentHashMap<>();
   private final LongAdder spanByteCount = new LongAdder();
   private final LongSummaryStatistics contextBytes = new LongSummaryStatistics();
   private final ExecutorService executor = Executors.newFixedThreadPool(4);
   private final HttpServer server =
       HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-  private final LoopbackCollector collector =
-      new LoopbackCollector(
-          batch ->
-              batch.decodeEvents().forEach(event -> eventCount.add(event.kind().eventCount())));
+  private final LoopbackCollector collector = new LoopbackCollector(this::countBatch);
   private final ServerProcess redis = startRedis();
 
   Dependencies() throws IOException, InterruptedException {
@@ -61,6 +63,10 @@ final class Dependencies implements AutoCloseable {
 
   int getRedisPort() {
     return redis.getPort();
+  }
+
+  ProcessHandle getRedisProcess() {
+    return redis.getHandle();
   }
 
   String getCollectorAddress() {
@@ -98,6 +104,21 @@ final class Dependencies implements AutoCloseable {
     server.stop(0);
     executor.shutdownNow();
     collector.close();
+  }
+
+  /** Returns the size of the batches that the agents of {@code service} have sent. */
+  long getBatchBytes(String service) {
+    return batchBytesByService.getOrDefault(service, new LongAdder()).sum();
+  }
+
+  private void countBatch(Batch batch) {
+    List<Event> events = batch.decodeEvents();
+    events.forEach(event -> eventCount.add(event.kind().eventCount()));
+    if (!events.isEmpty()) {
+      batchBytesByService
+          .computeIfAbsent(events.get(0).origin().service(), unused -> new LongAdder())
+          .add(batch.bytes().length());
+    }
   }
 
   private void computeTotal(HttpExchange exchange) throws IOException {

@@ -51,7 +51,7 @@ final class ReportTimer {
     List<String> recorded =
         new ArrayList<>(
             AgentCommand.getRaceproofOptions(
-                AgentCommand.AGENT_JAR, "127.0.0.1:" + (basePort + DATA_PORT_OFFSET)));
+                AgentCommand.AGENT_JAR, "cart", "127.0.0.1:" + (basePort + DATA_PORT_OFFSET)));
     recorded.addAll(arguments);
     processes.startProcess("service", CLASS_PATH, recorded);
     processes.waitUntilReady(() -> ServerProcess.isListening(servicePort));

@@ -6,17 +6,20 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 import picocli.CommandLine.Option;
 
 /** Warms up variants, and measures them in alternating rounds. */
 final class Rounds {
+  private static final int DISCARDED_ROUND_COUNT = 2;
+  private static final long FINAL_FLUSH_MILLIS = 2000;
+
   @Option(names = "--rate", description = "Requests per second.")
   private int rate = 2000;
 
@@ -29,7 +32,17 @@ final class Rounds {
   @Option(names = "--warmup-seconds", description = "Limit on the wait for idle JIT compilers.")
   private int warmupSeconds = 120;
 
+  @Option(
+      names = "--forks",
+      description = "Processes for each variant. Their compiled code differs.")
+  private int forkCount = 2;
+
+  @Option(names = "--max-lines", description = "Limit on the lines of 100 bytes in a request.")
+  private int maxLineCount = CartLoad.Settings.DEFAULT_MAX_LINE_COUNT;
+
   void checkOptions() {
+    BenchOptions.requirePositive("--forks", forkCount);
+    BenchOptions.requirePositive("--max-lines", maxLineCount);
     BenchOptions.requirePositive("--rate", rate);
     BenchOptions.requirePositive("--seconds", seconds);
     BenchOptions.requirePositive("--rounds", roundCount);
@@ -67,32 +80,60 @@ final class Rounds {
     }
   }
 
-  List<Variant.Result> measureVariants(List<Variant> variants)
+  /** Returns a result for each specification, with the rounds of all its processes. */
+  List<Variant.Result> measureVariants(
+      List<Variant.Specification> specifications, Dependencies dependencies, long seed)
       throws IOException, InterruptedException, ExecutionException {
-    warmUp(variants);
+    CartLoad.Settings loadSettings = new CartLoad.Settings(seed, maxLineCount);
+    List<Variant> variants = new ArrayList<>();
+    try {
+      for (int fork = 0; fork < forkCount; fork++) {
+        for (Variant.Specification specification : specifications) {
+          variants.add(new Variant(specification, dependencies, loadSettings));
+        }
+      }
+      warmUp(variants);
+      CpuSets cpus = CpuSets.readAllowed();
+      cpus.pinToLoadCpus(ProcessHandle.current());
+      cpus.pinToLoadCpus(dependencies.getRedisProcess());
+      try {
+        runRounds(variants, cpus, seed);
+      } finally {
+        cpus.unpinProcess(ProcessHandle.current());
+      }
+      // Closing kills a process with the events that it has not sent.
+      Thread.sleep(FINAL_FLUSH_MILLIS);
+      List<Variant.Result> results = new ArrayList<>();
+      for (Variant.Specification specification : specifications) {
+        results.add(
+            Variant.combineResults(
+                variants.stream()
+                    .filter(variant -> variant.hasSpecification(specification))
+                    .toList()));
+      }
+      return results;
+    } finally {
+      variants.forEach(Variant::close);
+    }
+  }
+
+  /** The first rounds are discarded: pinning and the pauses between rounds deoptimize code. */
+  private void runRounds(List<Variant> variants, CpuSets cpus, long seed)
+      throws IOException, InterruptedException, ExecutionException {
+    for (Variant variant : variants) {
+      cpus.pinToServiceCpus(variant.getProcess());
+    }
     List<Variant> order = new ArrayList<>(variants);
-    for (int round = 0; round < roundCount; round++) {
-      System.err.println("bench: round " + (round + 1) + " of " + roundCount);
+    Random random = new Random(seed);
+    for (int round = -DISCARDED_ROUND_COUNT; round < roundCount; round++) {
+      if (round == 0) {
+        variants.forEach(Variant::discardRounds);
+        System.err.println("bench: measuring " + roundCount + " rounds");
+      }
       for (Variant variant : order) {
         variant.measureRound(rate * seconds, getIntervalNanos());
       }
-      Collections.rotate(order, 1);
+      Collections.shuffle(order, random);
     }
-    List<Variant.Result> results = new ArrayList<>();
-    for (Variant variant : variants) {
-      results.add(variant.getResult());
-    }
-    return results;
-  }
-
-  static double computeMedianDifference(List<Double> values, List<Double> baseline) {
-    return computeMedian(
-        IntStream.range(0, values.size())
-            .mapToObj(round -> values.get(round) - baseline.get(round))
-            .toList());
-  }
-
-  static double computeMedian(List<Double> values) {
-    return values.stream().sorted().toList().get(values.size() / 2);
   }
 }

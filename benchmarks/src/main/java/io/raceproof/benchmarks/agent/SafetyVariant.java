@@ -118,6 +118,7 @@ final class SafetyVariant implements AutoCloseable {
       command.addAll(
           AgentCommand.getRaceproofOptions(
               agentJar,
+              "cart",
               mode == Mode.NO_COLLECTOR
                   ? "127.0.0.1:" + refusingSocket.getLocalPort()
                   : collector.getAddress()));

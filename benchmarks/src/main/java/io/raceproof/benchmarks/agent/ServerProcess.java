@@ -2,7 +2,6 @@ package io.raceproof.benchmarks.agent;
 
 import io.raceproof.protocol.io.LoopbackPorts;
 import java.io.IOException;
-import java.math.BigInteger;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -21,7 +20,6 @@ final class ServerProcess implements AutoCloseable {
   private final Map<Path, CpuUsage.ThreadUsage> threadUsages = new HashMap<>();
   private final Process process;
   private final int port;
-  private final Duration startupTime;
 
   /** Returns once the process accepts connections. */
   ServerProcess(Function<String, List<String>> commandForPort)
@@ -38,38 +36,18 @@ final class ServerProcess implements AutoCloseable {
       }
       Thread.sleep(5);
     }
-    startupTime = Duration.between(start, Instant.now());
   }
 
   int getPort() {
     return port;
   }
 
-  Duration getStartupTime() {
-    return startupTime;
-  }
-
   CpuUsage readCpuUsage() throws IOException {
     return CpuUsage.readUsage(process.toHandle(), threadUsages);
   }
 
-  /** Restricts all threads to the last {@code cpuCount} of the CPUs that this JVM may use. */
-  void pinThreads(int cpuCount) throws IOException, InterruptedException {
-    BigInteger mask = BigInteger.ZERO;
-    for (String line : Files.readAllLines(Path.of("/proc/self/status"))) {
-      if (line.startsWith("Cpus_allowed:")) {
-        mask = new BigInteger(line.replaceAll(".*:|[\\s,]", ""), 16);
-      }
-    }
-    while (mask.bitCount() > cpuCount) {
-      mask = mask.clearBit(mask.getLowestSetBit());
-    }
-    List<String> command =
-        List.of("taskset", "-ap", mask.toString(16), Long.toString(process.pid()));
-    int exitCode = startProcess(command).waitFor();
-    if (exitCode != 0) {
-      throw new IOException(command + " exited with code " + exitCode);
-    }
+  ProcessHandle getHandle() {
+    return process.toHandle();
   }
 
   long readResidentMebibytes() throws IOException {
@@ -84,7 +62,7 @@ final class ServerProcess implements AutoCloseable {
     process.destroyForcibly().onExit().join();
   }
 
-  private static Process startProcess(List<String> command) throws IOException {
+  static Process startProcess(List<String> command) throws IOException {
     return new ProcessBuilder(command)
         .redirectOutput(ProcessBuilder.Redirect.DISCARD)
         .redirectError(ProcessBuilder.Redirect.INHERIT)

@@ -42,16 +42,19 @@ public final class StacksCommand implements Callable<Integer> {
       description = "Another build of the agent jar to measure. Repeatable.")
   private List<Path> comparedJars = new ArrayList<>();
 
+  @Option(names = "--no-report", description = "Measure only the agent's cost.")
+  private boolean reportSkipped;
+
   record Result(List<StackResult> stacks) {}
 
   /**
-   * CPU times are medians over the rounds. {@code addedCpuMicros} starts with this build's. A stack
-   * without a store has no {@code reportSeconds}.
+   * {@code overheads} starts with this build's. A stack without a store has no {@code
+   * reportSeconds}.
    */
   record StackResult(
       Stack stack,
-      double baselineCpuMicros,
-      List<Double> addedCpuMicros,
+      Estimate baselineCpuMicros,
+      List<Overhead> overheads,
       @Nullable Double reportSeconds) {}
 
   @Override
@@ -85,17 +88,17 @@ public final class StacksCommand implements Callable<Integer> {
       List<Variant.Result> variants = measureVariants(stack, arguments, dependencies);
       int servicePort = basePort + SERVICE_PORT_OFFSET;
       Duration timeToReport =
-          stack == Stack.TOMCAT
+          stack == Stack.TOMCAT || reportSkipped
               ? null
               : new ReportTimer(processes, basePort, servicePort)
                   .measureTimeToReport(arguments.apply("" + servicePort));
-      List<Double> bare = variants.get(0).cpuMicros();
+      Variant.Result bare = variants.get(0);
       return new StackResult(
           stack,
-          Rounds.computeMedian(bare),
+          Estimate.of(bare.cpuMicros()),
           variants.stream()
               .skip(1)
-              .map(variant -> Rounds.computeMedianDifference(variant.cpuMicros(), bare))
+              .map(variant -> Overhead.of(variant, bare, dependencies))
               .toList(),
           timeToReport == null ? null : timeToReport.toMillis() / 1000.0);
     }
@@ -106,32 +109,23 @@ public final class StacksCommand implements Callable<Integer> {
       throws IOException, InterruptedException, ExecutionException {
     List<Path> jars = new ArrayList<>(comparedJars);
     jars.add(0, AgentCommand.AGENT_JAR);
-    CartLoad.Settings loadSettings =
-        new CartLoad.Settings(options.getSeed(), CartLoad.Settings.DEFAULT_MAX_LINE_COUNT);
-    List<Variant> variants = new ArrayList<>();
-    try {
-      variants.add(new Variant("bare", List.of(), arguments, dependencies, loadSettings));
-      for (Path jar : jars) {
-        variants.add(
-            new Variant(
-                jar.toString(),
-                AgentCommand.getRaceproofOptions(jar, dependencies.getCollectorAddress()),
-                arguments,
-                dependencies,
-                loadSettings));
-      }
-      List<Variant.Result> results = rounds.measureVariants(variants);
-      long expectedCount =
-          countEvents(stack)
-              * variants.stream().skip(1).mapToLong(Variant::getSentRequestCount).sum();
-      if (!dependencies.waitForEventCount(expectedCount)) {
-        throw new IOException(
-            stack + " gave " + dependencies.getEventCount() + " of " + expectedCount + " events");
-      }
-      return results;
-    } finally {
-      variants.forEach(Variant::close);
+    List<Variant.Specification> specifications = new ArrayList<>();
+    specifications.add(new Variant.Specification("bare", List.of(), arguments));
+    for (Path jar : jars) {
+      specifications.add(
+          AgentCommand.specifyRecorder(
+              "build-" + specifications.size(), jar, dependencies, arguments));
     }
+    List<Variant.Result> results =
+        rounds.measureVariants(specifications, dependencies, options.getSeed());
+    long expectedCount =
+        countEvents(stack)
+            * results.stream().skip(1).mapToLong(Variant.Result::sentRequestCount).sum();
+    if (!dependencies.waitForEventCount(expectedCount)) {
+      throw new IOException(
+          stack + " gave " + dependencies.getEventCount() + " of " + expectedCount + " events");
+    }
+    return results;
   }
 
   /** Returns the least number of events per request. Kafka delivers several records at once. */

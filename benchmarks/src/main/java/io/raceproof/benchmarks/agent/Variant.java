@@ -13,72 +13,78 @@ import org.HdrHistogram.Histogram;
 /** One instance of the service under one agent, and its measurements. */
 final class Variant implements AutoCloseable {
   private static final long FLUSH_MILLIS = 300;
-  private static final int CPU_COUNT = 2;
-  private static final int IDLE_ROUND_COUNT = 4;
+  private static final int IDLE_ROUND_COUNT = 8;
+  private static final int WARMUP_SPEEDUP = 4;
   private static final double MAX_COMPILER_SHARE = 0.01;
 
-  private final String name;
+  private final Specification specification;
+  private final CpuUsage startupUsage;
   private final ServerProcess process;
   private final CartLoad load;
   private final List<CpuUsage> rounds = new ArrayList<>();
   private final List<Double> p99Micros = new ArrayList<>();
   private long sentRequestCount;
 
-  /** The lists hold one value for each round. CPU usage is per request. */
+  /** {@code argumentsForPort} returns the main class and its arguments. */
+  record Specification(
+      String name, List<String> jvmOptions, Function<String, List<String>> argumentsForPort) {}
+
+  /**
+   * The lists hold one value for each round of each process. {@code meanUsage} is per request.
+   *
+   * @param startupCpuMillis the CPU time until the service listens
+   */
   record Result(
       String name,
       List<Double> cpuMicros,
       List<Double> p99Micros,
       CpuUsage meanUsage,
+      long sentRequestCount,
       long residentMebibytes,
-      long startupMillis) {}
+      long startupCpuMillis) {}
 
-  /** {@code argumentsForPort} returns the main class and its arguments. */
-  Variant(
-      String name,
-      List<String> jvmOptions,
-      Function<String, List<String>> argumentsForPort,
-      Dependencies dependencies,
-      CartLoad.Settings loadSettings)
+  Variant(Specification specification, Dependencies dependencies, CartLoad.Settings loadSettings)
       throws IOException, InterruptedException {
-    this.name = name;
+    this.specification = specification;
     process =
         new ServerProcess(
             port -> {
               List<String> command =
                   new ArrayList<>(
-                      List.of(JdkTools.getPath("java"), "-XX:ActiveProcessorCount=" + CPU_COUNT));
+                      List.of(
+                          JdkTools.getPath("java"),
+                          "-XX:ActiveProcessorCount=" + CpuSets.SERVICE_CPU_COUNT));
               // A fixed, touched heap keeps the heap's growth out of the resident size.
               command.addAll(
                   List.of("-Xms512m", "-Xmx512m", "-XX:+AlwaysPreTouch", "-XX:+UseG1GC"));
-              command.addAll(jvmOptions);
+              command.addAll(specification.jvmOptions);
               command.addAll(
                   List.of(
                       "-Dsun.net.httpserver.nodelay=true",
                       "-cp",
                       System.getProperty("java.class.path")));
-              command.addAll(argumentsForPort.apply(port));
+              command.addAll(specification.argumentsForPort.apply(port));
               return command;
             });
+    startupUsage = process.readCpuUsage();
     load = new CartLoad(dependencies, process.getPort(), loadSettings);
   }
 
-  /**
-   * Warms up at the highest rate and then at the measured one, which takes other branches. Then
-   * pins the service to the CPUs that all variants share.
-   */
+  /** Warms up at a higher rate and then at the measured one, which takes other branches. */
   void warmUp(int requestCount, long intervalNanos, Duration timeout)
       throws IOException, InterruptedException, ExecutionException {
     Instant start = Instant.now();
-    awaitIdleCompiler(requestCount, 0, start.plus(timeout.dividedBy(2)));
+    awaitIdleCompiler(
+        requestCount * WARMUP_SPEEDUP,
+        intervalNanos / WARMUP_SPEEDUP,
+        start.plus(timeout.multipliedBy(3).dividedBy(4)));
     boolean idle = awaitIdleCompiler(requestCount, intervalNanos, start.plus(timeout));
     System.err.printf(
         "bench: the JIT compiler of %s is %s after %d requests and %d s%n",
-        name,
+        specification.name,
         idle ? "idle" : "still active",
         sentRequestCount,
         Duration.between(start, Instant.now()).toSeconds());
-    process.pinThreads(CPU_COUNT);
   }
 
   void measureRound(int requestCount, long intervalNanos)
@@ -90,18 +96,37 @@ final class Variant implements AutoCloseable {
     p99Micros.add((double) latencies.getValueAtPercentile(99));
   }
 
-  long getSentRequestCount() {
-    return sentRequestCount;
+  void discardRounds() {
+    rounds.clear();
+    p99Micros.clear();
   }
 
-  Result getResult() throws IOException {
+  ProcessHandle getProcess() {
+    return process.getHandle();
+  }
+
+  boolean hasSpecification(Specification other) {
+    return specification.equals(other);
+  }
+
+  /** {@code forks} have one specification. */
+  static Result combineResults(List<Variant> forks) throws IOException {
+    List<CpuUsage> usages = forks.stream().flatMap(fork -> fork.rounds.stream()).toList();
+    long residentMebibytes = 0;
+    for (Variant fork : forks) {
+      residentMebibytes += fork.process.readResidentMebibytes();
+    }
     return new Result(
-        name,
-        rounds.stream().map(CpuUsage::getSteadyMicros).toList(),
-        p99Micros,
-        CpuUsage.computeMean(rounds),
-        process.readResidentMebibytes(),
-        process.getStartupTime().toMillis());
+        forks.get(0).specification.name,
+        usages.stream().map(CpuUsage::getSteadyMicros).toList(),
+        forks.stream().flatMap(fork -> fork.p99Micros.stream()).toList(),
+        CpuUsage.computeMean(usages),
+        forks.stream().mapToLong(fork -> fork.sentRequestCount).sum(),
+        residentMebibytes / forks.size(),
+        Math.round(
+            CpuUsage.computeMean(forks.stream().map(fork -> fork.startupUsage).toList())
+                    .totalMicros()
+                / 1000));
   }
 
   @Override
