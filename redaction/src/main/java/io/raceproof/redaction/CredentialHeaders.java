@@ -5,11 +5,12 @@ import io.raceproof.payload.format.Base64Format;
 import io.raceproof.payload.format.Edits;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
-import java.util.Locale;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Redacts credential headers, keeping the scheme, cookie names and cookie attributes. */
+/**
+ * Redacts credential headers, keeping the scheme, cookie names and cookie attributes. Thread-safe.
+ */
 final class CredentialHeaders {
   private static final String[] NAME_PARTS = {
     "authorization",
@@ -38,7 +39,13 @@ final class CredentialHeaders {
   private static final Pattern ENCODED_UUID = Pattern.compile("[A-Za-z0-9]+");
   private static final Pattern UUID = Pattern.compile("\\p{XDigit}{8}-[\\p{XDigit}-]{27}");
 
-  private CredentialHeaders() {}
+  /** A shorter cookie is a preference, such as a locale, that many users share. */
+  private static final int MAX_CACHED_COOKIE_LENGTH = Sensitivity.MIN_TOKEN_LENGTH - 1;
+
+  /** Direct-mapped. Threads share its immutable entries without synchronization. */
+  private final @Nullable CachedToken[] cookieTokens = new CachedToken[128];
+
+  private record CachedToken(String secret, String token) {}
 
   /** Returns the UUID that {@code cookie} holds in Base64, as Spring Session's cookie does. */
   static @Nullable String decodeSessionId(String cookie) {
@@ -50,10 +57,15 @@ final class CredentialHeaders {
   }
 
   static boolean isCredential(String name) {
-    return containsAny(name, NAME_PARTS) && !containsAny(name, EXEMPT_NAME_PARTS);
+    return containsAny(name, NAME_PARTS) && !isExempt(name);
   }
 
-  static String redactHeader(String name, String value, DocumentRedaction document) {
+  static boolean isExempt(String name) {
+    return containsAny(name, EXEMPT_NAME_PARTS);
+  }
+
+  /** {@code document} must know no secrets, so that a token depends only on its value. */
+  String redactHeader(String name, String value, DocumentRedaction document) {
     if (!name.endsWith("cookie")) {
       int start = name.endsWith("authorization") ? value.indexOf(' ') + 1 : 0;
       String secret = value.substring(start);
@@ -62,20 +74,42 @@ final class CredentialHeaders {
               ? replaceBasicPassword(secret, document)
               : replaceText(secret, document));
     }
-    String[] cookies = value.split(";", -1);
-    for (int index = 0; index < (name.equals("set-cookie") ? 1 : cookies.length); index++) {
-      String prefix = cookies[index].substring(0, cookies[index].indexOf('=') + 1);
-      if (!containsAny(prefix.toLowerCase(Locale.ROOT), EXEMPT_NAME_PARTS)) {
-        String secret = cookies[index].substring(prefix.length());
-        String sessionId = decodeSessionId(secret);
-        cookies[index] =
-            prefix
-                + (sessionId == null
-                    ? replaceText(secret, document)
-                    : encodeBase64(replaceText(sessionId, document)));
+    StringBuilder redacted = new StringBuilder(value.length());
+    int start = 0;
+    do {
+      int separatorIndex = value.indexOf(';', start);
+      int end = separatorIndex < 0 ? value.length() : separatorIndex;
+      int secretStart = start;
+      while (secretStart < end && value.charAt(secretStart) != '=') {
+        secretStart++;
       }
+      secretStart = secretStart == end ? start : secretStart + 1;
+      String prefix = value.substring(start, secretStart);
+      String secret = value.substring(secretStart, end);
+      redacted
+          .append(start == 0 ? "" : ";")
+          .append(prefix)
+          .append(HeaderName.of(prefix).exempt() ? secret : replaceCookie(secret, document));
+      start = end + 1;
+    } while (start <= value.length() && !name.equals("set-cookie"));
+    // The attributes of a response's cookie stay.
+    return redacted.append(value, start - 1, value.length()).toString();
+  }
+
+  private String replaceCookie(String secret, DocumentRedaction document) {
+    if (secret.length() > MAX_CACHED_COOKIE_LENGTH || document.tokenizer.isObserved()) {
+      String sessionId = decodeSessionId(secret);
+      return sessionId == null
+          ? replaceText(secret, document)
+          : encodeBase64(replaceText(sessionId, document));
     }
-    return String.join(";", cookies);
+    int slot = secret.hashCode() & (cookieTokens.length - 1);
+    CachedToken cached = cookieTokens[slot];
+    if (cached == null || !cached.secret.equals(secret)) {
+      cached = new CachedToken(secret, replaceText(secret, document));
+      cookieTokens[slot] = cached;
+    }
+    return cached.token;
   }
 
   /** A user name is treated as it is in keys and rows. Without a password, it is an API key. */

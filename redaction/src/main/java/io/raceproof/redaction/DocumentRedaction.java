@@ -23,18 +23,19 @@ import org.jspecify.annotations.Nullable;
  * Redacts one value and the documents nested in it, in one pass. Its methods return the replacement
  * of a range, or null if nothing in it is replaced. Not thread-safe.
  */
-final class DocumentRedaction implements DocumentVisitor, Envelopes.ContentRewriter {
+class DocumentRedaction implements DocumentVisitor, Envelopes.ContentRewriter {
   final Tokenizer tokenizer;
   final NameClassifier names;
   final EntryCredentials credentials;
   private final boolean login;
   private final NestingBudget budget = new NestingBudget();
   private Container container = new Container(null);
-  private final Queue<String> dateParts = new ArrayDeque<>(0);
+  private @Nullable Queue<String> dateParts;
   private boolean malformed;
   private boolean inClaims;
   private @Nullable CleanRanges cleanContainers;
   private SecretFilter initialFilter = SecretFilter.EMPTY;
+  private boolean mainContainerSeen;
 
   /** An open container. Its instance is reused for its next sibling. */
   private static final class Container {
@@ -263,10 +264,7 @@ final class DocumentRedaction implements DocumentVisitor, Envelopes.ContentRewri
 
   @Override
   public int skipContainer(byte[] text, int start, int end) {
-    if (cleanContainers == null || !isNeutralContext(container.current)) {
-      return 0;
-    }
-    int length = cleanContainers.matchRange(text, start, end, 1, credentials.getFilter());
+    int length = container.current == Sensitivity.NONE ? matchCleanContainer(text, start, end) : 0;
     if (length > 0) {
       container.current = container.own;
     }
@@ -274,15 +272,47 @@ final class DocumentRedaction implements DocumentVisitor, Envelopes.ContentRewri
   }
 
   @Override
+  public int skipChildren(byte[] text, int start, int end, boolean named) {
+    Name name =
+        named && container.parent != null ? container.parent.currentName : container.currentName;
+    boolean neutral =
+        container.own.compareTo(Sensitivity.MEASURE) <= 0
+            && container.current.compareTo(Sensitivity.MEASURE) <= 0
+            && !(name != null && name.partlyConfigured && names.hasConfiguredNames());
+    return neutral ? new CleanJsonScanner(this, text, end).skipChildren(start, named, 0) : start;
+  }
+
+  @Override
   public void markUnchangedContainer(byte[] text, int start, int end) {
-    if (cleanContainers != null && isNeutralContext(container.own)) {
+    if (container.own == Sensitivity.NONE) {
+      addCleanContainer(text, start, end);
+    }
+  }
+
+  /**
+   * Returns the length of the container at {@code start} if the entry has found it clean under a
+   * name that says nothing, or 0.
+   */
+  int matchCleanContainer(byte[] text, int start, int end) {
+    int length =
+        cleanContainers != null && budget.isInOutermostDocument()
+            ? cleanContainers.matchRange(text, start, end, 1, credentials.getFilter())
+            : 0;
+    mainContainerSeen |= length > text.length / 2;
+    return length;
+  }
+
+  /** Only the first container of a document is kept, which is the innermost large one. */
+  void addCleanContainer(byte[] text, int start, int end) {
+    if (cleanContainers != null && budget.isInOutermostDocument() && !mainContainerSeen) {
+      mainContainerSeen = true;
       cleanContainers.addRange(text, start, end, initialFilter);
     }
   }
 
-  /** Whether a container's redaction depends only on its bytes and the entry's secrets. */
-  private boolean isNeutralContext(Sensitivity sensitivity) {
-    return sensitivity == Sensitivity.NONE && budget.isInOutermostDocument();
+  /** Whether a document or an encoding was unwrapped, in which secrets have other bytes. */
+  boolean hasDecoded() {
+    return budget.isUsed();
   }
 
   @Override
@@ -324,10 +354,13 @@ final class DocumentRedaction implements DocumentVisitor, Envelopes.ContentRewri
       }
       return redactRange(sensitivity, text, start, end);
     } else if (type == ValueType.NUMBER) {
-      if (sensitivity == Sensitivity.PERSONAL
-          && (!dateParts.isEmpty()
-              || dateParts.addAll(JsonDates.redactArray(tokenizer, text, start)))) {
-        return dateParts.remove().getBytes(ISO_8859_1);
+      if (sensitivity == Sensitivity.PERSONAL) {
+        if (dateParts == null || dateParts.isEmpty()) {
+          dateParts = new ArrayDeque<>(JsonDates.redactArray(tokenizer, text, start));
+        }
+        if (!dateParts.isEmpty()) {
+          return dateParts.remove().getBytes(ISO_8859_1);
+        }
       }
       byte[] datePart =
           container.own == Sensitivity.PERSONAL

@@ -214,7 +214,7 @@ public final class EntryCredentials {
   }
 
   boolean mayOccurIn(byte[] text, int start, int end) {
-    return filter.findCandidate(text, start, end, end) < end;
+    return filter.mayOccurIn(text, start, end);
   }
 
   /** Returns the token of the secret that is the whole range. */

@@ -3,6 +3,7 @@ package io.raceproof.redaction;
 import io.raceproof.payload.format.Ascii;
 import io.raceproof.payload.format.ByteTable;
 import io.raceproof.payload.format.HexadecimalFormat;
+import io.raceproof.payload.format.PackedBytes;
 import io.raceproof.payload.token.CardNumbers;
 import io.raceproof.payload.token.Shapes;
 
@@ -23,6 +24,21 @@ final class InertValues {
 
   private static final byte[] CLASSES = ByteTable.createTable(InertValues::classifyCharacter);
 
+  /** The length up to which {@link #isShortInert} decides. No word after a space is a token yet. */
+  private static final int MAX_SHORT_LENGTH = Sensitivity.MIN_TOKEN_LENGTH;
+
+  /** The lowest bit of one lane of {@link #MAX_SHORT_LENGTH} bits for each class. */
+  private static final long[] LANE_BITS = new long[CLASSES.length];
+
+  static {
+    for (int character = 0; character < LANE_BITS.length; character++) {
+      for (int lane = 0; lane < Long.SIZE / MAX_SHORT_LENGTH; lane++) {
+        LANE_BITS[character] |=
+            (long) ((CLASSES[character] >> lane) & 1) << (lane * MAX_SHORT_LENGTH);
+      }
+    }
+  }
+
   private InertValues() {}
 
   private static int classifyCharacter(int character) {
@@ -37,6 +53,50 @@ final class InertValues {
   }
 
   static boolean isInert(byte[] text, int start, int end) {
+    return (end - start <= MAX_SHORT_LENGTH && isShortInert(text, start, end))
+        || isInertOfAnyLength(text, start, end);
+  }
+
+  /** Implies {@link #isInertOfAnyLength}, and has no loop whose length depends on the data. */
+  static boolean isShortInert(byte[] text, int start, int end) {
+    int length = end - start;
+    long lanes = spreadClasses(PackedBytes.readWord(text, start));
+    if (length > Long.BYTES) {
+      lanes |= spreadClasses(PackedBytes.readWord(text, start + Long.BYTES)) << Long.BYTES;
+    }
+    int valueMask = (1 << length) - 1;
+    int digits = getLane(lanes, DIGIT) & valueMask;
+    int capitals = getLane(lanes, CAPITAL) & valueMask;
+    if ((getLane(lanes, SYNTAX) & valueMask) != 0) {
+      return false;
+    } else if (Integer.bitCount(digits) < MIN_NUMBER_DIGIT_COUNT) {
+      boolean capitalAfterDigit = capitals > Integer.lowestOneBit(digits) && digits != 0;
+      return capitals == 0 || (length < TextRedaction.MIN_BASE64_LENGTH && !capitalAfterDigit);
+    }
+    // Each step doubles the length of the runs of digits whose starts remain: 2, 4, 8, and then 13.
+    int runs = digits & (digits >> 1);
+    runs &= runs >> 2;
+    runs &= runs >> 4;
+    runs &= runs >> (CardNumbers.MIN_DIGIT_COUNT - Long.BYTES);
+    return (getLane(lanes, NON_HEXADECIMAL) & valueMask) == 0
+        && runs == 0
+        && Shapes.matchIban(text, start, end) < 0;
+  }
+
+  /** Sets bit {@code n} of a class's lane if byte {@code n} of {@code word} has that class. */
+  private static long spreadClasses(long word) {
+    long lanes = 0;
+    for (int index = 0; index < Long.BYTES; index++) {
+      lanes += LANE_BITS[(int) (word >>> (index * Byte.SIZE)) & 0xff] << index;
+    }
+    return lanes;
+  }
+
+  private static int getLane(long lanes, int characterClass) {
+    return (int) (lanes >>> (Integer.numberOfTrailingZeros(characterClass) * MAX_SHORT_LENGTH));
+  }
+
+  static boolean isInertOfAnyLength(byte[] text, int start, int end) {
     int seenClasses = 0;
     int capitalAfterDigit = 0;
     int digitCount = 0;

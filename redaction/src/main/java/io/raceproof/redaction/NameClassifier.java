@@ -95,9 +95,14 @@ final class NameClassifier {
   /** Direct-mapped. Threads share its immutable entries without synchronization. */
   private final @Nullable Name[] cache = new Name[1 << CACHE_BITS];
 
+  /** As {@link #cache}, for the names of headers and columns, which recur as equal strings. */
+  private final @Nullable ClassifiedString[] stringCache = new ClassifiedString[256];
+
+  private record ClassifiedString(String name, Sensitivity sensitivity) {}
+
   /** A classified name. One that is not {@code plain} may itself be data, as a map's key is. */
   static final class Name {
-    private static final Name OVERSIZED = new Name(new byte[0], Sensitivity.NONE, false);
+    private static final Name OVERSIZED = new Name(new byte[0], Sensitivity.NONE, false, true);
 
     private final byte[] text;
     private final long head;
@@ -105,7 +110,19 @@ final class NameClassifier {
     final Sensitivity sensitivity;
     final boolean plain;
 
-    private Name(byte[] text, Sensitivity sensitivity, boolean plain) {
+    /** Whether a configured name may span this name and its parent's or its child's. */
+    final boolean partlyConfigured;
+
+    /** Whether neither the name nor, by the name alone, its value is ever replaced. */
+    final boolean neutral;
+
+    /** Whether its value may name its siblings. */
+    final boolean label;
+
+    private Name(byte[] text, Sensitivity sensitivity, boolean plain, boolean partlyConfigured) {
+      this.partlyConfigured = partlyConfigured;
+      neutral = plain && !partlyConfigured && sensitivity.compareTo(Sensitivity.LINK) < 0;
+      label = sensitivity == Sensitivity.LABEL || sensitivity == Sensitivity.TYPE_LABEL;
       this.text = text;
       head = PackedBytes.packPrefix(text, 0, text.length);
       tail = packTail(text, 0, text.length);
@@ -135,8 +152,14 @@ final class NameClassifier {
   }
 
   Sensitivity classifyName(String name) {
-    byte[] text = name.getBytes(UTF_8);
-    return classifyName(text, 0, text.length).sensitivity;
+    int slot = name.hashCode() & (stringCache.length - 1);
+    ClassifiedString cached = stringCache[slot];
+    if (cached == null || !cached.name.equals(name)) {
+      byte[] text = name.getBytes(UTF_8);
+      cached = new ClassifiedString(name, classifyName(text, 0, text.length).sensitivity);
+      stringCache[slot] = text.length <= MAX_NAME_LENGTH ? cached : null;
+    }
+    return cached.sensitivity;
   }
 
   Name classifyName(byte[] text, int start, int end) {
@@ -168,7 +191,7 @@ final class NameClassifier {
     }
     Sensitivity sensitivity = classifyName(text, start, end).sensitivity;
     return sensitivity.isSensitive() && sensitivity != Sensitivity.RELATED
-        ? new Name(new byte[0], sensitivity, false)
+        ? new Name(new byte[0], sensitivity, false, true)
         : Name.OVERSIZED;
   }
 
@@ -191,7 +214,15 @@ final class NameClassifier {
       plain &= runLength > 0 ? runLength < Sensitivity.MIN_TOKEN_LENGTH : character == '_';
     }
     String decoded = new String(PercentEncoding.decodeText(text, 0, text.length, false), UTF_8);
-    return new Name(text, classifyWords(splitWords(decoded)), plain);
+    List<String> words = splitWords(decoded);
+    // An oversized path is cut inside a word.
+    boolean partlyConfigured =
+        hasConfiguredNames() && (text.length >= MAX_NAME_LENGTH / 2 || hasConfiguredPart(words));
+    return new Name(text, classifyWords(words), plain, partlyConfigured);
+  }
+
+  private boolean hasConfiguredPart(List<String> words) {
+    return configuredTerms.stream().anyMatch(term -> words.stream().anyMatch(term::contains));
   }
 
   private Sensitivity classifyWords(List<String> words) {

@@ -26,13 +26,15 @@ public final class Redactor {
   public static final Redactor DISABLED = new Redactor(List.of(), (Tokenizer) null);
 
   private static final String KEY_FILE_NAME = "redaction.key";
-  private static final int MIN_REMEMBERED_LENGTH = 128;
+  private static final int MIN_REMEMBERED_LENGTH = CleanTexts.MAX_LENGTH;
 
   private final @Nullable Tokenizer tokenizer;
   private final NameClassifier names;
   private final EntryCredentials credentials;
   private final boolean login;
   private final boolean forEntry;
+  private final CleanTexts cleanTexts;
+  private final CredentialHeaders credentialHeaders;
   private final CleanRanges cleanValues = new CleanRanges();
   private final CleanRanges cleanContainers = new CleanRanges();
 
@@ -46,6 +48,8 @@ public final class Redactor {
     credentials = EntryCredentials.NONE;
     login = false;
     forEntry = false;
+    cleanTexts = new CleanTexts();
+    credentialHeaders = new CredentialHeaders();
   }
 
   private Redactor(Redactor base, EntryCredentials credentials, boolean login) {
@@ -54,6 +58,8 @@ public final class Redactor {
     this.credentials = credentials;
     this.login = login;
     forEntry = true;
+    cleanTexts = base.cleanTexts;
+    credentialHeaders = base.credentialHeaders;
   }
 
   /**
@@ -258,7 +264,7 @@ public final class Redactor {
     HeaderName header = HeaderName.of(name);
     if (header.credential()) {
       // The caller decides which of a header's credentials the entry remembers.
-      return CredentialHeaders.redactHeader(
+      return credentialHeaders.redactHeader(
           header.lowerCase(),
           value,
           new DocumentRedaction(tokenizer, names, EntryCredentials.NONE, login));
@@ -284,10 +290,21 @@ public final class Redactor {
   }
 
   private byte[] redactBytes(Sensitivity sensitivity, byte[] value) {
-    byte[] redacted =
-        tokenizer == null
-            ? null
-            : startRedaction(tokenizer).redactRange(sensitivity, value, 0, value.length);
+    if (tokenizer == null) {
+      return value;
+    }
+    boolean cacheable =
+        value.length <= CleanTexts.MAX_LENGTH
+            && sensitivity.compareTo(Sensitivity.LINK) < 0
+            && !credentials.mayOccurIn(value, 0, value.length);
+    if (cacheable && cleanTexts.containsText(value)) {
+      return value;
+    }
+    DocumentRedaction redaction = startRedaction(tokenizer);
+    byte[] redacted = redaction.redactRange(sensitivity, value, 0, value.length);
+    if (redacted == null && cacheable && !redaction.hasDecoded()) {
+      cleanTexts.addText(value);
+    }
     return redacted == null ? value : redacted;
   }
 

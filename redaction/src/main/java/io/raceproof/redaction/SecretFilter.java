@@ -31,6 +31,10 @@ final class SecretFilter {
     return end - index >= minLength && containsPrefix(text, index);
   }
 
+  boolean mayOccurIn(byte[] text, int start, int end) {
+    return end - start >= minLength && findCandidate(text, start, end, end) < end;
+  }
+
   /** Returns the first index in {@code [start, limit)} that passes the filter, or {@code limit}. */
   int findCandidate(byte[] text, int start, int limit, int end) {
     int scanEnd = Math.min(limit, end - minLength + 1);

@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
  * keep them. A value may itself be a document, which the visitor has to parse.
  */
 public interface DocumentVisitor {
+  /** The bound on the nesting of the containers that {@link #skipChildren} omits. */
+  int MAX_SKIPPED_DEPTH = 8;
+
   /** The syntax of a value, which its replacement must have too. */
   enum ValueType {
     /** Text or binary content. */
@@ -32,6 +35,15 @@ public interface DocumentVisitor {
    */
   default int skipContainer(byte[] text, int start, int end) {
     return 0;
+  }
+
+  /**
+   * Precedes a child at {@code start} of a JSON object if {@code named}, and else of an array.
+   * Returns the end of the last of the well-formed children from there on whose visit is omitted,
+   * or {@code start}.
+   */
+  default int skipChildren(byte[] text, int start, int end, boolean named) {
+    return start;
   }
 
   /**

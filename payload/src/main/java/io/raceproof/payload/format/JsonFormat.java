@@ -84,6 +84,9 @@ final class JsonFormat {
     }
     if (peekToken() != terminator) {
       do {
+        if (skipChildren(named, depth) && !consumeToken(',')) {
+          break;
+        }
         if ((named && !(peekToken() == '"' && parseString(true) && consumeToken(':')))
             || !parseValue(depth + 1)) {
           return false;
@@ -101,6 +104,15 @@ final class JsonFormat {
     }
     visitor.endContainer();
     return true;
+  }
+
+  /** Returns whether the visitor omits at least one child. */
+  private boolean skipChildren(boolean named, int depth) {
+    int start = index;
+    if (depth + DocumentVisitor.MAX_SKIPPED_DEPTH < Format.MAX_DEPTH) {
+      index = visitor.skipChildren(text, start, end, named);
+    }
+    return index > start;
   }
 
   private boolean parseConstant(String constant) {

@@ -6,12 +6,14 @@ public final class NestingBudget {
 
   private long remainingBytes = 4L * Compression.MAX_DECOMPRESSED_BYTES;
   private int nesting;
+  private boolean used;
 
   /** The bound charged for the open compressed stream, until its content is charged instead. */
   private long reservedBytes;
 
   /** Returns whether a document of {@code length} bytes may be parsed. If so, exit it afterward. */
   public boolean enterDocument(Format format, int length) {
+    used = true;
     // A form may be a small part of that content.
     remainingBytes += format == Format.FORM ? 0 : reservedBytes;
     reservedBytes = 0;
@@ -27,6 +29,11 @@ public final class NestingBudget {
 
   public boolean isInOutermostDocument() {
     return nesting == 1;
+  }
+
+  /** Whether {@link #enterDocument} was called. */
+  public boolean isUsed() {
+    return used;
   }
 
   public void exitDocument() {

@@ -19,7 +19,7 @@ public final class PackedBytes {
     return end - start >= Long.BYTES ? word : word & ~(-1L << ((end - start) * Byte.SIZE));
   }
 
-  static int findEither(byte[] text, int start, int end, char first, char second) {
+  public static int findEither(byte[] text, int start, int end, char first, char second) {
     for (int index = start; index < end; index += Long.BYTES) {
       long word = readWord(text, index);
       long matches = markFirstMatch(word, first) | markFirstMatch(word, second);
@@ -31,13 +31,25 @@ public final class PackedBytes {
   }
 
   public static int findNonAscii(byte[] text, int start, int end) {
-    for (int index = start; index < end; index += Long.BYTES) {
+    int index = start;
+    while (index + 4 * Long.BYTES <= end && isAsciiBlock(text, index)) {
+      index += 4 * Long.BYTES;
+    }
+    for (; index < end; index += Long.BYTES) {
       long matches = readWord(text, index) & HIGH_BITS;
       if (matches != 0) {
         return Math.min(end, index + (Long.numberOfTrailingZeros(matches) >>> 3));
       }
     }
     return end;
+  }
+
+  private static boolean isAsciiBlock(byte[] text, int start) {
+    long union = 0;
+    for (int offset = 0; offset < 4 * Long.BYTES; offset += Long.BYTES) {
+      union |= (long) WORD_VIEW.get(text, start + offset);
+    }
+    return (union & HIGH_BITS) == 0;
   }
 
   /** Sets the high bit of the first byte that equals {@code character}, and of none before it. */
@@ -47,7 +59,7 @@ public final class PackedBytes {
   }
 
   /** Bytes past the array's end are zero. */
-  private static long readWord(byte[] text, int index) {
+  public static long readWord(byte[] text, int index) {
     return index <= text.length - Long.BYTES
         ? (long) WORD_VIEW.get(text, index)
         : readPartialWord(text, index);

@@ -62,11 +62,15 @@ final class TextPermutation {
   void permuteSymbols(byte[] symbols, byte[] radixes, byte[] tweak, int count) {
     Mac mac = acquireMac();
     int middle = count / 2;
+    // The round's number, the tweak and one half of the symbols.
+    byte[] message = new byte[1 + count + count - middle];
+    System.arraycopy(tweak, 0, message, 1, count);
     for (int round = 0; round < ROUND_COUNT; round++) {
       boolean left = round % 2 == 0;
-      mac.update((byte) round);
-      mac.update(tweak, 0, count);
-      mac.update(symbols, left ? middle : 0, left ? count - middle : middle);
+      int halfLength = left ? count - middle : middle;
+      message[0] = (byte) round;
+      System.arraycopy(symbols, left ? middle : 0, message, 1 + count, halfLength);
+      mac.update(message, 0, 1 + count + halfLength);
       byte[] block = mac.doFinal();
       int offset = 0;
       for (int index = left ? 0 : middle; index < (left ? middle : count); index++) {

@@ -40,6 +40,11 @@ public final class Tokenizer {
     this.listener = listener;
   }
 
+  /** Whether a listener must see every original, so that no token may come from a cache. */
+  public boolean isObserved() {
+    return listener != null;
+  }
+
   /** Tells the listener of a secret that is replaced by something other than its token. */
   public void reportSecret(byte[] text, int start, int end) {
     if (listener != null) {
