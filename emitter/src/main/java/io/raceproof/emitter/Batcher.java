@@ -17,7 +17,13 @@ import org.jspecify.annotations.Nullable;
  * thread.
  */
 final class Batcher {
-  private static final int TARGET_UNCOMPRESSED_BYTES = 256 << 10;
+  /** Bounds what a lookup decompresses. Each batch costs its emitter three context switches. */
+  private static final int TARGET_UNCOMPRESSED_BYTES = 1 << 20;
+
+  /** Bounds the time for which one batch occupies a slow link. */
+  private static final int TARGET_ENCODED_BYTES = 256 << 10;
+
+  private static final int MAX_RETAINED_BYTES = 2 << 20;
   private static final int MIN_BACKLOG_BYTES = 64 << 10;
   private static final int MAX_IN_FLIGHT_ACCESS_COUNT = 4096;
 
@@ -155,7 +161,8 @@ final class Batcher {
     }
     BiConsumer<Event, EventPart> encoder =
         (event, part) -> {
-          if (writer.getUncompressedBytes() >= TARGET_UNCOMPRESSED_BYTES) {
+          if (writer.getUncompressedBytes() >= TARGET_UNCOMPRESSED_BYTES
+              || writer.getEncodedBytes() >= TARGET_ENCODED_BYTES) {
             finishBatch(previous);
           }
           writer.addEvent(event, part);
@@ -196,9 +203,8 @@ final class Batcher {
             gaps,
             createLedger(batched, sampledOut, dropped),
             buffer.drainUnwatched());
-    // A writer's buffers never shrink.
     BatchWriter nextWriter =
-        writer.getUncompressedBytes() > 2 * TARGET_UNCOMPRESSED_BYTES ? new BatchWriter() : writer;
+        writer.getRetainedBytes() > MAX_RETAINED_BYTES ? new BatchWriter() : writer;
     outbox.addBatch(header, writer.finishBatch(header), buffer.getClock().readLocalMicros());
     writer = nextWriter;
     drainedGaps = List.of();

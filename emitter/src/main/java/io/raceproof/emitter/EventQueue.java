@@ -24,6 +24,9 @@ final class EventQueue {
   /** The listener runs whenever the queue has grown by this many bytes. */
   private static final long NOTIFICATION_BYTES = 256 << 10;
 
+  /** A drain updates the shared counters in steps of this size, rather than for each event. */
+  private static final long RELEASE_BYTES = 64 << 10;
+
   private final AtomicReference<@Nullable DeferredEvent> newest = new AtomicReference<>();
   private final AtomicLong totalBytes = new AtomicLong();
 
@@ -38,6 +41,9 @@ final class EventQueue {
   private final MemoryBudget budget;
   private @Nullable DeferredEvent oldestUnbuilt;
   private long heldBytes;
+
+  /** The bytes of drained events that the budget still counts. */
+  private long drainedBytes;
 
   /** {@code sizeBytes} includes {@code holdBytes}, which the limits of extended holds omit. */
   private record BuiltEvent(Event event, EventHold hold, long sizeBytes, long holdBytes) {}
@@ -128,7 +134,8 @@ final class EventQueue {
       extensions.endDrain();
       withheld.enforceLimits(nowMicros);
     } finally {
-      addBytes(withheld.getTotalBytes() - withheldBytes);
+      addBytes(withheld.getTotalBytes() - withheldBytes - drainedBytes);
+      drainedBytes = 0;
       heldBytes += withheld.getTotalBytes();
     }
   }
@@ -136,7 +143,11 @@ final class EventQueue {
   private void drainNextEvent(
       long nowMicros, BiConsumer<Event, EventPart> consumer, Consumer<Event> dropListener) {
     BuiltEvent built = builtEvents.remove();
-    addBytes(-built.sizeBytes);
+    if (drainedBytes >= RELEASE_BYTES) {
+      addBytes(-drainedBytes);
+      drainedBytes = 0;
+    }
+    drainedBytes += built.sizeBytes;
     switch (chooseAction(built, nowMicros)) {
       case SEND -> consumer.accept(built.hold.reviseEvent(built.event), EventPart.WHOLE);
       case SEND_OUTLINE -> {
@@ -148,7 +159,7 @@ final class EventQueue {
       case DROP -> dropListener.accept(built.hold.reviseEvent(built.event));
       case KEEP -> {
         builtEvents.add(built);
-        addBytes(built.sizeBytes);
+        drainedBytes -= built.sizeBytes;
         heldBytes += built.sizeBytes;
       }
     }

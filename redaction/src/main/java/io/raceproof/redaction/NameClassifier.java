@@ -152,6 +152,10 @@ final class NameClassifier {
   }
 
   Sensitivity classifyName(String name) {
+    if (isNumber(name)) {
+      // It has no words, and the ids in keys would displace the names.
+      return Sensitivity.INHERITED;
+    }
     int slot = name.hashCode() & (stringCache.length - 1);
     ClassifiedString cached = stringCache[slot];
     if (cached == null || !cached.name.equals(name)) {
@@ -160,6 +164,14 @@ final class NameClassifier {
       stringCache[slot] = text.length <= MAX_NAME_LENGTH ? cached : null;
     }
     return cached.sensitivity;
+  }
+
+  private static boolean isNumber(String name) {
+    int index = 0;
+    while (index < name.length() && Ascii.isDigit(name.charAt(index))) {
+      index++;
+    }
+    return index == name.length() && index <= MAX_NAME_LENGTH;
   }
 
   Name classifyName(byte[] text, int start, int end) {

@@ -224,9 +224,11 @@ public final class Redactor {
 
   /** Whether {@code name} is that of a password, key, token or code, or is configured. */
   public boolean isCredentialField(String name) {
-    return isSecretField(name)
-        || isCodeField(name)
-        || names.classifyName(name) == Sensitivity.TOKEN;
+    Sensitivity sensitivity = names.classifyName(name);
+    return switch (sensitivity) {
+      case CODE, CARD_CODE, TOKEN -> true;
+      default -> tokenizer != null && sensitivity.compareTo(Sensitivity.SECRET) >= 0;
+    };
   }
 
   /** Whether a short number under {@code name} is a secret. */

@@ -27,7 +27,7 @@ import java.util.zip.CRC32C;
  *    trace id table, message id table, key hash table, site list
  *    access section
  *    decompressed payload length (varint)
- *    payload section: one zstd frame of the events' metadata section and their content
+ *    payload section: zstd frames of the events' metadata section and then their content
  * </pre>
  */
 public final class Batch {

@@ -1,6 +1,5 @@
 package io.raceproof.protocol.batch;
 
-import com.github.luben.zstd.Zstd;
 import io.raceproof.protocol.codec.ByteWriter;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Access;
@@ -10,29 +9,33 @@ import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.LinkIds;
 import io.raceproof.protocol.event.ValueSummary;
 import java.nio.ByteBuffer;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Builds one {@link Batch} after another, reusing its buffers. Not thread-safe. */
 public final class BatchWriter {
-  private static final int COMPRESSION_LEVEL = 1;
+  /** Content is compressed in frames of this size, while it is still in the processor's cache. */
+  private static final int FRAME_BYTES = 256 << 10;
 
   private final ByteWriter accesses = new ByteWriter(1024);
   private final ByteWriter metadata = new ByteWriter(1024);
   private final ByteWriter content = new ByteWriter(1024);
+  private final ByteWriter contentFrames = new ByteWriter(1024);
+  private final ByteWriter payload = new ByteWriter(1024);
   private final ByteWriter scratch = new ByteWriter(1024);
-  private final Map<Long, Integer> traceIndexes = new LinkedHashMap<>();
-  private final Map<Long, Integer> keyIndexes = new LinkedHashMap<>();
+  private final IdTable traceIds = new IdTable();
+  private final IdTable keyHashes = new IdTable();
   private final Map<AccessSite, Integer> siteIndexes = new LinkedHashMap<>();
-  private final Set<Long> messageIds = new HashSet<>();
+  private final IdTable messageIds = new IdTable();
   private @Nullable EventCodec eventCodec;
   private long baseMicros;
   private long previousAccessMicros;
   private int eventCount;
+
+  /** The size of {@code contentFrames} before compression. */
+  private int framedContentBytes;
 
   public void addEvent(Event event) {
     addEvent(event, EventPart.WHOLE);
@@ -44,12 +47,13 @@ public final class BatchWriter {
       previousAccessMicros = baseMicros;
       eventCodec =
           EventCodec.createEncoder(
-              baseMicros, (writer, traceId) -> writeIndex(writer, traceIndexes, traceId));
+              baseMicros, (writer, traceId) -> writer.writeVarLong(traceIds.addId(traceId)));
     }
     eventCodec.writeNext(metadata, content, part == EventPart.OUTLINE ? event.toOutline() : event);
-    if (event.kind() == EventKind.CALL || !event.messages().isEmpty()) {
-      LinkIds.streamIds(event).forEach(messageIds::add);
+    if (content.length() >= FRAME_BYTES) {
+      compressContent();
     }
+    LinkIds.visitIds(event, messageIds::addId);
     if (part == EventPart.CONTENT) {
       return;
     }
@@ -69,54 +73,68 @@ public final class BatchWriter {
   public int getUncompressedBytes() {
     return accesses.length()
         + metadata.length()
+        + framedContentBytes
         + content.length()
-        + (traceIndexes.size() + keyIndexes.size()) * Long.BYTES;
+        + (traceIds.getCount() + keyHashes.getCount()) * Long.BYTES;
+  }
+
+  /** Returns the size of the batch so far, without the content that awaits compression. */
+  public int getEncodedBytes() {
+    return getUncompressedBytes() - framedContentBytes - content.length() + contentFrames.length();
+  }
+
+  /** Returns the capacity of the buffers, which never shrink. */
+  public int getRetainedBytes() {
+    return accesses.array().length
+        + metadata.array().length
+        + content.array().length
+        + contentFrames.array().length
+        + payload.array().length
+        + scratch.array().length;
   }
 
   /** Returns the batch of the events added since the previous call. */
   public Bytes finishBatch(BatchHeader header) {
+    compressContent();
     scratch.clear();
     scratch.writeSection(metadata);
-    Bytes uncompressed = scratch.toBytesWithTail(content.array(), content.length());
-    byte[] payload = Zstd.compress(uncompressed.unwrap(), COMPRESSION_LEVEL);
+    PayloadCompressor.appendFrame(scratch, payload);
+    payload.writeRaw(contentFrames.array(), 0, contentFrames.length());
     Bytes batch =
         new BatchSections(
                 baseMicros,
-                toArray(traceIndexes.keySet()),
-                toArray(messageIds),
-                toArray(keyIndexes.keySet()),
+                traceIds.drainIds(),
+                messageIds.drainIds(),
+                keyHashes.drainIds(),
                 List.copyOf(siteIndexes.keySet()),
                 ByteBuffer.wrap(accesses.array(), 0, accesses.length()),
-                uncompressed.length(),
-                ByteBuffer.wrap(payload))
+                scratch.length() + framedContentBytes,
+                ByteBuffer.wrap(payload.array(), 0, payload.length()))
             .encodeBatch(header, scratch);
-
-    List.of(accesses, metadata, content).forEach(ByteWriter::clear);
-    List.of(traceIndexes, keyIndexes, siteIndexes).forEach(Map::clear);
-    messageIds.clear();
+    List.of(accesses, metadata, contentFrames, payload).forEach(ByteWriter::clear);
+    siteIndexes.clear();
     eventCodec = null;
     eventCount = 0;
+    framedContentBytes = 0;
     return batch;
+  }
+
+  private void compressContent() {
+    if (content.length() > 0) {
+      PayloadCompressor.appendFrame(content, contentFrames);
+      framedContentBytes += content.length();
+      content.clear();
+    }
   }
 
   private void addAccess(AccessRecord access, ValueSummary preImage) {
     accesses.writeSignedVarLong(access.position().startMicros() - previousAccessMicros);
     previousAccessMicros = access.position().startMicros();
-    writeIndex(accesses, keyIndexes, access.keyHash());
-    writeIndex(accesses, siteIndexes, access.site());
-    writeIndex(accesses, traceIndexes, access.position().traceId());
+    accesses.writeVarLong(keyHashes.addId(access.keyHash()));
+    accesses.writeVarLong(siteIndexes.computeIfAbsent(access.site(), site -> siteIndexes.size()));
+    accesses.writeVarLong(traceIds.addId(access.position().traceId()));
     scratch.clear();
     AccessView.writeTail(scratch, access, preImage);
     accesses.writeSection(scratch);
-  }
-
-  private static <T> void writeIndex(ByteWriter writer, Map<T, Integer> indexes, T value) {
-    int nextIndex = indexes.size();
-    Integer index = indexes.putIfAbsent(value, nextIndex);
-    writer.writeVarLong(index == null ? nextIndex : index);
-  }
-
-  private static long[] toArray(Set<Long> ids) {
-    return ids.stream().mapToLong(Long::longValue).toArray();
   }
 }

@@ -3,6 +3,7 @@ package io.raceproof.protocol.codec;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.function.Consumer;
+import java.util.function.ToIntBiFunction;
 
 /** A growable big-endian output buffer; the inverse of {@link ByteReader}. Not thread-safe. */
 public final class ByteWriter {
@@ -99,6 +100,20 @@ public final class ByteWriter {
 
   public Bytes toBytes() {
     return Bytes.wrap(Arrays.copyOf(array, length));
+  }
+
+  /** As {@link #toBytes}, but copies nothing if the capacity was exact. Do not write afterwards. */
+  public Bytes finishBytes() {
+    return length == array.length ? Bytes.wrap(array) : toBytes();
+  }
+
+  /**
+   * Lets {@code source} write at most {@code maxCount} bytes into an array from an offset, and
+   * return their count.
+   */
+  public void writeFrom(int maxCount, ToIntBiFunction<byte[], Integer> source) {
+    ensureCapacity(maxCount);
+    length += source.applyAsInt(array, length);
   }
 
   /** As {@link #writeRaw} followed by {@link #toBytes}, but copies {@code tail} only once. */

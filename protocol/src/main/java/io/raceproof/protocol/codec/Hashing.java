@@ -1,7 +1,5 @@
 package io.raceproof.protocol.codec;
 
-import java.nio.ByteBuffer;
-
 /** The 64-bit hash behind resource, site, pattern and message ids. Stored formats depend on it. */
 public final class Hashing {
   private static final long FNV_OFFSET_BASIS = 0xcbf29ce484222325L;
@@ -19,14 +17,14 @@ public final class Hashing {
   }
 
   public static long hashBytes(byte[] bytes) {
-    ByteBuffer words = ByteBuffer.wrap(bytes);
     long hash = bytes.length;
-    while (words.remaining() >= Long.BYTES) {
-      hash = combineHashes(hash, words.getLong());
+    int index = 0;
+    for (; index <= bytes.length - Long.BYTES; index += Long.BYTES) {
+      hash = combineHashes(hash, (long) ByteReader.LONG_VIEW.get(bytes, index));
     }
     long tail = 0;
-    while (words.hasRemaining()) {
-      tail = (tail << 8) | (words.get() & 0xff);
+    for (; index < bytes.length; index++) {
+      tail = (tail << 8) | (bytes[index] & 0xff);
     }
     return combineHashes(hash, tail);
   }

@@ -35,7 +35,9 @@ public final class KeyPattern {
     int start = 0;
     for (int index = 0; index < key.length(); index++) {
       char character = key.charAt(index);
-      if (!isLowerCase(character) && SEGMENT_DELIMITERS.indexOf(character) >= 0) {
+      if (!isLowerCase(character)
+          && !(character >= '0' && character <= '9')
+          && SEGMENT_DELIMITERS.indexOf(character) >= 0) {
         appendSegment(key, start, index, pattern);
         pattern.append(character);
         start = index + 1;
@@ -45,7 +47,6 @@ public final class KeyPattern {
     return pattern.toString();
   }
 
-  /** Keeps the words around an id, as in {@code stock_42_count}. An email address has none. */
   /** In the key of a SQL row or predicate, such as {@code users:name=ann}, every value is an id. */
   private static String inferSqlPattern(String key, int firstColumnEnd) {
     StringBuilder pattern =
@@ -73,6 +74,7 @@ public final class KeyPattern {
         : -1;
   }
 
+  /** Keeps the words around an id, as in {@code stock_42_count}. An email address has none. */
   private static void appendSegment(String key, int start, int end, StringBuilder pattern) {
     if (isEmailAddress(key, start, end)) {
       pattern.append(PLACEHOLDER);

@@ -1,10 +1,13 @@
 package io.raceproof.protocol.event;
 
+import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.codec.FormatException;
 import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.http.HttpBody;
 import io.raceproof.protocol.http.RecordedRequest;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 
 /**
@@ -16,11 +19,19 @@ public final class LinkIds {
   private LinkIds() {}
 
   public static LongStream streamIds(Event event) {
-    LongStream messageIds = event.messages().stream().mapToLong(MessageLink::messageId);
-    return event.kind() == EventKind.CALL
-        ? LongStream.concat(
-            messageIds, findUnansweredRequest(event).stream().mapToLong(LinkIds::hashUri))
-        : messageIds;
+    LongStream.Builder ids = LongStream.builder();
+    visitIds(event, ids);
+    return ids.build();
+  }
+
+  public static void visitIds(Event event, LongConsumer visitor) {
+    for (int index = 0; index < event.messages().size(); index++) {
+      visitor.accept(event.messages().get(index).messageId());
+    }
+    if (event.kind() == EventKind.CALL) {
+      findUnansweredRequest(event, RecordedRequest::decodeWithoutContent)
+          .ifPresent(request -> visitor.accept(hashUri(request)));
+    }
   }
 
   /** Hashes the last path segment with a digit, or else the last one. A proxy keeps both. */
@@ -38,16 +49,27 @@ public final class LinkIds {
 
   /** Returns the request of an HTTP {@code call}, unless an agent answered it. */
   public static Optional<RecordedRequest> findUnansweredRequest(Event call) {
+    return findUnansweredRequest(call, RecordedRequest::decode);
+  }
+
+  private static Optional<RecordedRequest> findUnansweredRequest(
+      Event call, Function<Bytes, RecordedRequest> decoder) {
     return call.operation().seedHints().equals(Operation.INSTRUMENTED_CALLEE_HINT)
         ? Optional.empty()
-        : findRequest(call).filter(request -> !request.body().equals(HttpBody.AT_CALLEE));
+        : findRequest(call, decoder)
+            .filter(request -> request.body().capture() != HttpBody.Capture.AT_CALLEE);
   }
 
   /** An emitter without the agent may record any bytes. */
   public static Optional<RecordedRequest> findRequest(Event event) {
+    return findRequest(event, RecordedRequest::decode);
+  }
+
+  private static Optional<RecordedRequest> findRequest(
+      Event event, Function<Bytes, RecordedRequest> decoder) {
     try {
       return event.operation().protocol() == Protocol.HTTP
-          ? Optional.of(RecordedRequest.decode(event.operation().request()))
+          ? Optional.of(decoder.apply(event.operation().request()))
           : Optional.empty();
     } catch (FormatException otherFormat) {
       return Optional.empty();

@@ -21,8 +21,21 @@ public record RecordedRequest(String method, String uri, List<HttpHeader> header
         HttpBody.readFrom(reader));
   }
 
+  /** Returns the method, the URI and the kind of capture, and copies no header or content. */
+  public static RecordedRequest decodeWithoutContent(Bytes bytes) {
+    ByteReader reader = new ByteReader(bytes);
+    String method = reader.readString();
+    String uri = reader.readString();
+    for (int count = 2 * reader.readCount(); count > 0; count--) {
+      reader.skipBytes(reader.readVarInt());
+    }
+    HttpBody.Capture capture = reader.readEnum(HttpBody.Capture.values());
+    reader.skipBytes(reader.readVarInt());
+    return new RecordedRequest(method, uri, List.of(), new HttpBody(capture, Bytes.EMPTY));
+  }
+
   public Bytes encode() {
-    ByteWriter writer = new ByteWriter(128);
+    ByteWriter writer = new ByteWriter(256);
     writer.writeString(method);
     writer.writeString(uri);
     HttpHeader.writeAll(headers, writer);

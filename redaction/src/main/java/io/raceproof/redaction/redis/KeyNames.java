@@ -31,8 +31,16 @@ record KeyNames(Redactor redactor) {
 
   /** Whether any segment of {@code key} is the name of a credential. */
   boolean mayNameValue(Bytes key) {
-    return Arrays.stream(CodecStrings.decodeName(key).split(":", -1))
-        .anyMatch(redactor::isCredentialField);
+    return hasCredentialName(CodecStrings.decodeName(key).split(":", -1));
+  }
+
+  private boolean hasCredentialName(String[] segments) {
+    for (String segment : segments) {
+      if (redactor.isCredentialField(segment)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   @Nullable Bytes findName(Bytes key, Role role, Bytes value) {
@@ -85,7 +93,7 @@ record KeyNames(Redactor redactor) {
    * {@code api_key:plan:7}, so the value decides.
    */
   private @Nullable String findInnerName(String[] segments, Bytes value) {
-    if (Arrays.stream(segments).noneMatch(redactor::isCredentialField)) {
+    if (!hasCredentialName(segments)) {
       return null;
     }
     int index = segments.length - 1;

@@ -37,8 +37,6 @@ public final class RedisRedaction {
   private static final Set<String> STRING_READS =
       Set.of("GET", "GETDEL", "GETEX", "GETSET", "GETRANGE");
 
-  private static final Pattern MEMBER_READS = Pattern.compile("B?[LSZ].*");
-
   private static final Pattern SCORE = Pattern.compile("-?[\\d.]+(?:e[-+]?\\d+)?");
   private static final Pattern KEY_COUNT = Pattern.compile("\\d{1,6}");
 
@@ -74,7 +72,10 @@ public final class RedisRedaction {
     boolean script = command.name().startsWith("EVAL") || command.name().startsWith("FCALL");
     boolean paired = FIELD_WRITES.contains(command.name());
     List<Bytes> scriptKeys = listScriptKeys(command);
-    List<Bytes> namingKeys = scriptKeys.stream().filter(keyNames::mayNameValue).toList();
+    List<Bytes> namingKeys =
+        scriptKeys.isEmpty()
+            ? scriptKeys
+            : scriptKeys.stream().filter(keyNames::mayNameValue).toList();
     ScriptNames scriptNames = script ? scriptLookup.apply(command) : ScriptNames.NONE;
     Bytes label =
         paired && arguments.size() > 2
@@ -232,7 +233,7 @@ public final class RedisRedaction {
     List<Bytes> arguments = command.arguments();
     String count =
         RedisScripts.isScript(command) && arguments.size() > 2 ? arguments.get(1).toUtf8() : "";
-    return KEY_COUNT.matcher(count).matches()
+    return !count.isEmpty() && KEY_COUNT.matcher(count).matches()
         ? arguments.subList(2, Math.min(arguments.size(), 2 + Integer.parseInt(count)))
         : List.of();
   }
@@ -264,7 +265,7 @@ public final class RedisRedaction {
           (index, value) -> redactHashValue(key, label, command.getArgument(index + 1), value));
     } else if (reply instanceof RedisValue.Array values && command.name().equals("MGET")) {
       return mapElements(values, (index, value) -> redactString(command.getArgument(index), value));
-    } else if (MEMBER_READS.matcher(command.name()).matches() && !command.name().equals("SET")) {
+    } else if (mayReadMembers(command.name())) {
       // A blocking pop repeats its key.
       return redactMembers(
           value ->
@@ -282,6 +283,12 @@ public final class RedisRedaction {
       return redactScriptReply(command, reply);
     }
     return command.name().startsWith("H") ? redactHash(key, reply) : redactValue(reply);
+  }
+
+  /** Whether {@code name} may be that of a command on a list or a set, blocking or not. */
+  private static boolean mayReadMembers(String name) {
+    int index = name.startsWith("B") ? 1 : 0;
+    return index < name.length() && "LSZ".indexOf(name.charAt(index)) >= 0 && !name.equals("SET");
   }
 
   private RedisValue redactScriptReply(RedisCommand command, RedisValue reply) {

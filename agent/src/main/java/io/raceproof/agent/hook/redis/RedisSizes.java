@@ -1,7 +1,6 @@
 package io.raceproof.agent.hook.redis;
 
 import io.raceproof.emitter.EventBuffer;
-import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.stores.redis.model.RedisCommand;
 import io.raceproof.stores.redis.model.RedisRequest;
 
@@ -16,16 +15,16 @@ public final class RedisSizes {
 
   static long estimateBytes(RedisRequest request) {
     long total = 0;
-    for (RedisCommand command : request.commands()) {
-      total += estimateBytes(command);
+    for (int index = 0; index < request.commands().size(); index++) {
+      total += estimateBytes(request.commands().get(index));
     }
     return total;
   }
 
   static long estimateBytes(RedisCommand command) {
     long total = 0;
-    for (Bytes argument : command.arguments()) {
-      total += BYTES_PER_ELEMENT + argument.length();
+    for (int index = 0; index < command.arguments().size(); index++) {
+      total += BYTES_PER_ELEMENT + command.arguments().get(index).length();
     }
     return total;
   }

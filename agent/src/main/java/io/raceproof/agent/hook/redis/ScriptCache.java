@@ -77,8 +77,8 @@ final class ScriptCache {
 
   static List<Bytes> findScripts(RedisRequest request, RedisRedaction redaction) {
     List<Bytes> scripts = new ArrayList<>();
-    for (RedisCommand command : request.commands()) {
-      String digest = RedisScripts.findDigest(command);
+    for (int index = 0; index < request.commands().size(); index++) {
+      String digest = RedisScripts.findDigest(request.commands().get(index));
       Bytes body = digest == null ? null : BODIES_BY_DIGEST.get(digest);
       if (body != null) {
         scripts.add(redaction.redactScript(body));

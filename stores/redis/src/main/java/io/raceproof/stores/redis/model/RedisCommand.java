@@ -40,13 +40,13 @@ public record RedisCommand(String name, List<Bytes> arguments) {
   }
 
   public Bytes toBytes() {
-    int capacity = 2 * Resp.MAX_FRAMING_BYTES + name.length();
+    int capacity = Resp.measureHeader(arguments.size() + 1) + Resp.measureBulk(name.length());
     for (Bytes argument : arguments) {
-      capacity += Resp.MAX_FRAMING_BYTES + argument.length();
+      capacity += Resp.measureBulk(argument.length());
     }
     ByteWriter writer = new ByteWriter(capacity);
     writeTo(writer);
-    return writer.toBytes();
+    return writer.finishBytes();
   }
 
   void writeTo(ByteWriter writer) {

@@ -14,9 +14,6 @@ import java.util.List;
 
 /** Reads RESP2 and RESP3, and writes RESP2. Malformed input throws {@link FormatException}. */
 public final class Resp {
-  /** The most that a bulk string adds to its content. */
-  static final int MAX_FRAMING_BYTES = 15;
-
   private static final int MAX_DEPTH = 64;
 
   private Resp() {}
@@ -24,10 +21,9 @@ public final class Resp {
   public static Bytes encodeValue(RedisValue value) {
     ByteWriter writer =
         new ByteWriter(
-            MAX_FRAMING_BYTES
-                + (value instanceof RedisValue.Text text ? text.value().length() : 0));
+            value instanceof RedisValue.Text text ? measureBulk(text.value().length()) : 16);
     writeValue(writer, value);
-    return writer.toBytes();
+    return writer.finishBytes();
   }
 
   public static RedisValue decodeValue(Bytes bytes) {
@@ -162,6 +158,20 @@ public final class Resp {
     }
   }
 
+  /** Returns the encoded size of a bulk string with {@code length} bytes. */
+  static int measureBulk(int length) {
+    return measureHeader(length) + length + 2;
+  }
+
+  /** {@code number} must not be negative. */
+  static int measureHeader(int number) {
+    int size = "$0\r\n".length();
+    for (int rest = number; rest >= 10; rest /= 10) {
+      size++;
+    }
+    return size;
+  }
+
   static void writeBulk(ByteWriter writer, Bytes content) {
     writeHeader(writer, '$', content.length());
     writeLine(writer, content);
@@ -173,7 +183,8 @@ public final class Resp {
       writer.writeByte('-');
     }
     writeDigits(writer, number);
-    writeLine(writer, Bytes.EMPTY);
+    writer.writeByte('\r');
+    writer.writeByte('\n');
   }
 
   private static void writeDigits(ByteWriter writer, long number) {
