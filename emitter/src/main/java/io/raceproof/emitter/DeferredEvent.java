@@ -20,7 +20,9 @@ public abstract class DeferredEvent {
   final long sizeBytes;
   final EventHold hold;
   @Nullable DeferredEvent next;
+  @Nullable DeferredEvent nextOfRank;
   @Nullable Event event;
+  boolean sendable;
 
   /** {@code contentBytes} estimates the memory that the content retains. */
   protected DeferredEvent(long startMicros, long endMicros, long contentBytes, EventHold hold) {

@@ -42,6 +42,11 @@ public interface EventHold {
     return List.of();
   }
 
+  /** Counts one more of this hold's events, and returns how many preceded it. */
+  default int takeRank() {
+    return 0;
+  }
+
   /** Returns by how many bytes the memory that this hold retains has grown since the last call. */
   default long takeAddedBytes() {
     return 0;

@@ -11,7 +11,7 @@ import io.raceproof.redaction.NameClassifier.Name;
  * Skips the JSON in which {@link DocumentRedaction} would neither replace nor learn anything: inert
  * values under names that say nothing. It stops at everything else, such as an escape or a syntax
  * error. Each private {@code skip} method returns the end of what starts at {@code start}, or -1.
- * An instance serves one text and one set of secrets. Not thread-safe.
+ * An instance serves one text. Not thread-safe.
  */
 final class CleanJsonScanner {
   /** A repeated container spans most of its document, so it is among the first. */
@@ -23,119 +23,168 @@ final class CleanJsonScanner {
 
   private final DocumentRedaction document;
   private final NameClassifier names;
-  private final SecretFilter filter;
   private final byte[] text;
   private final int end;
+  private final int[] containerStarts = new int[DocumentVisitor.MAX_SKIPPED_DEPTH];
+  private SecretFilter filter = SecretFilter.EMPTY;
   private int repetitionCheckCount;
 
   CleanJsonScanner(DocumentRedaction document, byte[] text, int end) {
     this.document = document;
     names = document.names;
-    filter = document.credentials.getFilter();
     this.text = text;
     this.end = end;
   }
 
-  /**
-   * As {@link DocumentVisitor#skipChildren}. {@code depth} counts the containers that this instance
-   * has entered.
-   */
-  int skipChildren(int start, boolean named, int depth) {
+  @SuppressWarnings("ReferenceEquality")
+  boolean isScanning(byte[] otherText, int otherEnd) {
+    return text == otherText && end == otherEnd;
+  }
+
+  /** As {@link DocumentVisitor#skipChildren}. It has no recursion, so that its code stays small. */
+  int skipChildren(int start, boolean named) {
+    filter = document.credentials.getFilter();
     int skippedEnd = start;
+    int depth = 0;
+    // Bit 0 is set in an object. The higher bits describe the enclosing containers.
+    int namedBits = named ? 1 : 0;
+    Name name = names.getStartName();
     for (int index = start; ; index++) {
-      index = skipWhitespace(index);
-      index = named ? skipMember(index, depth) : skipValue(index, depth);
-      int next = index < 0 ? end : skipWhitespace(index);
-      if (next == end) {
-        return skippedEnd;
-      } else if (text[next] != ',') {
-        return text[next] == '}' || text[next] == ']' ? index : skippedEnd;
+      boolean label = false;
+      if ((namedBits & 1) != 0) {
+        Name predicted = names.predictSuccessor(name);
+        if (predicted != null && predicted.startsMember(text, index, end)) {
+          name = predicted;
+          index += name.memberPrefixLength;
+        } else {
+          index = skipWhitespace(index);
+          int nameEnd = findNameEnd(index);
+          if (nameEnd < 0) {
+            return skippedEnd;
+          }
+          name = names.classifySuccessor(name, text, index + 1, nameEnd);
+          index = skipWhitespace(nameEnd + 1) + 1;
+        }
+        if (!name.neutral) {
+          return skippedEnd;
+        }
+        label = name.label;
       }
-      skippedEnd = index;
-      index = next;
+      int first = getByte(index);
+      if (first <= ' ') {
+        index = skipWhitespace(index);
+        first = getByte(index);
+      }
+      if (first == '"') {
+        index = label ? skipLabel(index) : skipString(index);
+      } else if (first != '{' && first != '[') {
+        index = Ascii.isDigit(first) || first == '-' ? skipNumber(index) : skipConstant(index);
+      } else if (label || depth == containerStarts.length) {
+        return skippedEnd;
+      } else {
+        int containerEnd = skipKnownContainer(index);
+        if (containerEnd < 0) {
+          containerStarts[depth++] = index;
+          namedBits = namedBits << 1 | (first == '{' ? 1 : 0);
+          continue;
+        }
+        index = containerEnd;
+      }
+      // Closes containers up to the next comma.
+      while (true) {
+        int valueEnd = index;
+        int next = valueEnd < 0 ? 0 : getByte(valueEnd);
+        if (next <= ' ' && valueEnd >= 0) {
+          index = skipWhitespace(valueEnd);
+          next = getByte(index);
+        }
+        if (next == ',') {
+          skippedEnd = depth == 0 ? valueEnd : skippedEnd;
+          break;
+        } else if (next != ((namedBits & 1) != 0 ? '}' : ']')) {
+          return skippedEnd;
+        } else if (depth == 0) {
+          return valueEnd;
+        }
+        namedBits >>= 1;
+        if (++index - containerStarts[--depth] > text.length / 2) {
+          document.addCleanContainer(text, containerStarts[depth], index);
+        }
+      }
     }
   }
 
   private int skipWhitespace(int start) {
-    return start < end && text[start] > ' ' ? start : Ascii.skipWhitespace(text, start, end);
+    return Ascii.skipWhitespace(text, start, end);
   }
 
-  private int skipMember(int start, int depth) {
-    if (start == end || text[start] != '"') {
+  /** Returns 0 past the end. */
+  private int getByte(int index) {
+    return index < end ? text[index] : 0;
+  }
+
+  /** Returns the index of the quote that ends a name and precedes a colon, or -1. */
+  private int findNameEnd(int start) {
+    // A name with an escape is not neutral, wherever it ends.
+    int nameEnd =
+        start < end && text[start] == '"'
+            ? PackedBytes.findEither(text, start + 1, end, '"', '"')
+            : end;
+    int colonIndex = nameEnd == end ? end : skipWhitespace(nameEnd + 1);
+    return colonIndex < end && text[colonIndex] == ':' ? nameEnd : -1;
+  }
+
+  /** Skips an empty container, or one that the entry has already found clean. */
+  private int skipKnownContainer(int start) {
+    int next = skipWhitespace(start + 1);
+    if (next < end && text[next] == (text[start] == '{' ? '}' : ']')) {
+      return next + 1;
+    } else if (repetitionCheckCount == MAX_REPETITION_CHECK_COUNT) {
       return -1;
     }
-    // A name with an escape is not plain.
-    int nameEnd = PackedBytes.findEither(text, start + 1, end, '"', '"');
-    if (nameEnd == end) {
-      return -1;
-    }
-    Name name = names.classifyName(text, start + 1, nameEnd);
-    int colonIndex = skipWhitespace(nameEnd + 1);
-    if (!name.neutral || colonIndex == end || text[colonIndex] != ':') {
-      return -1;
-    }
-    int valueStart = skipWhitespace(colonIndex + 1);
-    return name.label ? skipLabel(valueStart) : skipValue(valueStart, depth);
+    repetitionCheckCount++;
+    int length = document.matchCleanContainer(text, start, end);
+    return length > 0 ? start + length : -1;
   }
 
   private int skipLabel(int start) {
-    int valueEnd = skipValue(start, DocumentVisitor.MAX_SKIPPED_DEPTH);
+    int valueEnd = skipString(start);
     boolean namesSiblings =
         valueEnd >= 0
-            && text[start] == '"'
-            && Ascii.findText(text, start + 1, valueEnd, " ") == valueEnd
+            && Ascii.findText(text, start, valueEnd, " ") == valueEnd
             && names.classifyName(text, start + 1, valueEnd - 1).sensitivity.isSensitive();
     return namesSiblings ? -1 : valueEnd;
   }
 
-  private int skipValue(int start, int depth) {
-    int first = start < end ? text[start] : 0;
-    if (first == '"') {
-      return skipString(start + 1);
-    } else if (Ascii.isDigit(first) || first == '-') {
-      return skipNumber(start);
-    } else if (first == '{' || first == '[') {
-      return depth < DocumentVisitor.MAX_SKIPPED_DEPTH ? skipContainer(start, depth) : -1;
+  private int skipString(int start) {
+    int close = InertValues.skipShortInert(text, start + 1);
+    if (close < 0 || getByte(close) != '"') {
+      close = findInertStringEnd(start + 1);
     }
+    return close < 0 || filter.mayOccurIn(text, start + 1, close) ? -1 : close + 1;
+  }
+
+  /** Returns the index of the closing quote, or -1. */
+  private int findInertStringEnd(int contentStart) {
+    int close = PackedBytes.findEither(text, contentStart, end, '"', '\\');
+    boolean inert =
+        close < end
+            && text[close] == '"'
+            && InertValues.isInert(text, contentStart, close)
+            && Envelopes.rewriteEncodedMessage(text, contentStart, close, MESSAGE_DETECTOR) == null;
+    return inert ? close : -1;
+  }
+
+  private int skipConstant(int start) {
+    int first = getByte(start);
     String constant = first == 't' ? "true" : first == 'f' ? "false" : "null";
     return Ascii.hasPrefix(text, start, end, constant) ? start + constant.length() : -1;
   }
 
-  private int skipContainer(int start, int depth) {
-    if (repetitionCheckCount < MAX_REPETITION_CHECK_COUNT) {
-      repetitionCheckCount++;
-      int length = document.matchCleanContainer(text, start, end);
-      if (length > 0) {
-        return start + length;
-      }
-    }
-    boolean named = text[start] == '{';
-    int index = skipWhitespace(skipChildren(start + 1, named, depth + 1));
-    if (index == end || text[index] != (named ? '}' : ']')) {
-      return -1;
-    }
-    if (index - start > text.length / 2) {
-      document.addCleanContainer(text, start, index + 1);
-    }
-    return index + 1;
-  }
-
-  /** {@code start} follows the opening quote. */
-  private int skipString(int start) {
-    int close = PackedBytes.findEither(text, start, end, '"', '\\');
-    boolean clean =
-        close < end
-            && text[close] == '"'
-            && InertValues.isInert(text, start, close)
-            && !filter.mayOccurIn(text, start, close)
-            && Envelopes.rewriteEncodedMessage(text, start, close, MESSAGE_DETECTOR) == null;
-    return clean ? close + 1 : -1;
-  }
-
   private int skipNumber(int start) {
-    int digitsEnd = skipDigits(start + 1);
+    int digitsEnd = PackedBytes.skipDigits(text, start + 1, end);
     int numberEnd =
-        digitsEnd < end && text[digitsEnd] == '.' ? skipDigits(digitsEnd + 1) : digitsEnd;
+        getByte(digitsEnd) == '.' ? PackedBytes.skipDigits(text, digitsEnd + 1, end) : digitsEnd;
     if (numberEnd - start < EntryCredentials.MIN_UNIQUE_LENGTH) {
       return numberEnd;
     }
@@ -146,13 +195,5 @@ final class CleanJsonScanner {
             && CardNumbers.matchCard(text, start, start, numberEnd) < 0
             && !filter.mayOccurIn(text, start, numberEnd);
     return clean ? numberEnd : -1;
-  }
-
-  private int skipDigits(int start) {
-    int index = start;
-    while (index < end && Ascii.isDigit(text[index])) {
-      index++;
-    }
-    return index;
   }
 }

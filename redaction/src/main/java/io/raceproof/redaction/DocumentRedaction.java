@@ -36,6 +36,7 @@ class DocumentRedaction implements DocumentVisitor, Envelopes.ContentRewriter {
   private @Nullable CleanRanges cleanContainers;
   private SecretFilter initialFilter = SecretFilter.EMPTY;
   private boolean mainContainerSeen;
+  private @Nullable CleanJsonScanner scanner;
 
   /** An open container. Its instance is reused for its next sibling. */
   private static final class Container {
@@ -279,7 +280,12 @@ class DocumentRedaction implements DocumentVisitor, Envelopes.ContentRewriter {
         container.own.compareTo(Sensitivity.MEASURE) <= 0
             && container.current.compareTo(Sensitivity.MEASURE) <= 0
             && !(name != null && name.partlyConfigured && names.hasConfiguredNames());
-    return neutral ? new CleanJsonScanner(this, text, end).skipChildren(start, named, 0) : start;
+    if (!neutral) {
+      return start;
+    } else if (scanner == null || !scanner.isScanning(text, end)) {
+      scanner = new CleanJsonScanner(this, text, end);
+    }
+    return scanner.skipChildren(start, named);
   }
 
   @Override

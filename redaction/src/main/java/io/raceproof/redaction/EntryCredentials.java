@@ -3,6 +3,7 @@ package io.raceproof.redaction;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.raceproof.payload.format.Ascii;
+import io.raceproof.payload.format.ByteTable;
 import io.raceproof.payload.format.Edits;
 import io.raceproof.payload.format.PercentEncoding;
 import io.raceproof.payload.token.Shapes;
@@ -28,7 +29,8 @@ public final class EntryCredentials {
   private static final int MAX_LENGTH = 1024;
   private static final int MAX_BYTES_PER_SOURCE = 4096;
   private static final int OVERHEAD_BYTES = 96;
-  private static final String HEADER_SEPARATORS = " ;,=\"&:\\";
+  private static final byte[] HEADER_SEPARATORS =
+      ByteTable.createTable(character -> " ;,=\"&:\\".indexOf(character) >= 0 ? 1 : 0);
 
   /** An instance without capacity. */
   static final EntryCredentials NONE = new EntryCredentials("");
@@ -89,7 +91,10 @@ public final class EntryCredentials {
   public void addHeader(String value, String redactedValue, Source source) {
     byte[] text = value.getBytes(ISO_8859_1);
     for (int start = 0; start < text.length && text.length == redactedValue.length(); ) {
-      int end = Ascii.findAny(text, start, text.length, HEADER_SEPARATORS);
+      int end = start;
+      while (end < text.length && HEADER_SEPARATORS[text[end] & 0xff] == 0) {
+        end++;
+      }
       if (end - start >= Sensitivity.MIN_TOKEN_LENGTH
           && !value.regionMatches(start, redactedValue, start, end - start)
           && !path.contains(value.substring(start, end))) {

@@ -24,7 +24,9 @@ final class InertValues {
 
   private static final byte[] CLASSES = ByteTable.createTable(InertValues::classifyCharacter);
 
-  /** The length up to which {@link #isShortInert} decides. No word after a space is a token yet. */
+  /**
+   * The length up to which {@link #skipShortInert} decides. No word after a space is a token yet.
+   */
   private static final int MAX_SHORT_LENGTH = Sensitivity.MIN_TOKEN_LENGTH;
 
   /** The lowest bit of one lane of {@link #MAX_SHORT_LENGTH} bits for each class. */
@@ -32,9 +34,9 @@ final class InertValues {
 
   static {
     for (int character = 0; character < LANE_BITS.length; character++) {
+      int classes = character == '\\' ? SYNTAX : CLASSES[character];
       for (int lane = 0; lane < Long.SIZE / MAX_SHORT_LENGTH; lane++) {
-        LANE_BITS[character] |=
-            (long) ((CLASSES[character] >> lane) & 1) << (lane * MAX_SHORT_LENGTH);
+        LANE_BITS[character] |= (long) ((classes >> lane) & 1) << (lane * MAX_SHORT_LENGTH);
       }
     }
   }
@@ -52,35 +54,33 @@ final class InertValues {
     return character >= 'a' && character <= 'f' ? 0 : NON_HEXADECIMAL;
   }
 
-  static boolean isInert(byte[] text, int start, int end) {
-    return (end - start <= MAX_SHORT_LENGTH && isShortInert(text, start, end))
-        || isInertOfAnyLength(text, start, end);
-  }
-
-  /** Implies {@link #isInertOfAnyLength}, and has no loop whose length depends on the data. */
-  static boolean isShortInert(byte[] text, int start, int end) {
-    int length = end - start;
+  /**
+   * Returns the index of the first syntax character or backslash from {@code start} on, or else the
+   * end of {@link #MAX_SHORT_LENGTH} bytes, if the value up to there is certainly {@link #isInert}
+   * and no encoded message. Otherwise returns -1. It has no loop whose length depends on the data.
+   */
+  static int skipShortInert(byte[] text, int start) {
     long lanes = spreadClasses(PackedBytes.readWord(text, start));
-    if (length > Long.BYTES) {
+    if (getLane(lanes, SYNTAX) == 0) {
       lanes |= spreadClasses(PackedBytes.readWord(text, start + Long.BYTES)) << Long.BYTES;
     }
+    int length = Integer.numberOfTrailingZeros(getLane(lanes, SYNTAX) | 1 << MAX_SHORT_LENGTH);
     int valueMask = (1 << length) - 1;
     int digits = getLane(lanes, DIGIT) & valueMask;
-    int capitals = getLane(lanes, CAPITAL) & valueMask;
-    if ((getLane(lanes, SYNTAX) & valueMask) != 0) {
-      return false;
-    } else if (Integer.bitCount(digits) < MIN_NUMBER_DIGIT_COUNT) {
-      boolean capitalAfterDigit = capitals > Integer.lowestOneBit(digits) && digits != 0;
-      return capitals == 0 || (length < TextRedaction.MIN_BASE64_LENGTH && !capitalAfterDigit);
+    if ((getLane(lanes, NON_HEXADECIMAL) & valueMask) == 0) {
+      // Each step extends the runs of digits whose starts remain: to 2, 4, 8 and a card's length.
+      int runs = digits & (digits >> 1);
+      runs &= runs >> 2;
+      runs &= runs >> 4;
+      runs &= runs >> (CardNumbers.MIN_DIGIT_COUNT - Long.BYTES);
+      return runs == 0 && Shapes.matchIban(text, start, start + length) < 0 ? start + length : -1;
     }
-    // Each step doubles the length of the runs of digits whose starts remain: 2, 4, 8, and then 13.
-    int runs = digits & (digits >> 1);
-    runs &= runs >> 2;
-    runs &= runs >> 4;
-    runs &= runs >> (CardNumbers.MIN_DIGIT_COUNT - Long.BYTES);
-    return (getLane(lanes, NON_HEXADECIMAL) & valueMask) == 0
-        && runs == 0
-        && Shapes.matchIban(text, start, end) < 0;
+    int capitals = getLane(lanes, CAPITAL) & valueMask;
+    boolean capitalAfterDigit = digits != 0 && capitals > Integer.lowestOneBit(digits);
+    boolean inert =
+        Integer.bitCount(digits) < MIN_NUMBER_DIGIT_COUNT
+            && (capitals == 0 || (length < TextRedaction.MIN_BASE64_LENGTH && !capitalAfterDigit));
+    return inert ? start + length : -1;
   }
 
   /** Sets bit {@code n} of a class's lane if byte {@code n} of {@code word} has that class. */
@@ -96,7 +96,7 @@ final class InertValues {
     return (int) (lanes >>> (Integer.numberOfTrailingZeros(characterClass) * MAX_SHORT_LENGTH));
   }
 
-  static boolean isInertOfAnyLength(byte[] text, int start, int end) {
+  static boolean isInert(byte[] text, int start, int end) {
     int seenClasses = 0;
     int capitalAfterDigit = 0;
     int digitCount = 0;

@@ -1,5 +1,6 @@
 package io.raceproof.redaction;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.raceproof.payload.format.Ascii;
@@ -98,6 +99,8 @@ final class NameClassifier {
   /** As {@link #cache}, for the names of headers and columns, which recur as equal strings. */
   private final @Nullable ClassifiedString[] stringCache = new ClassifiedString[256];
 
+  private final Name startName = new Name(new byte[0], Sensitivity.NONE, false, false);
+
   private record ClassifiedString(String name, Sensitivity sensitivity) {}
 
   /** A classified name. One that is not {@code plain} may itself be data, as a map's key is. */
@@ -119,6 +122,23 @@ final class NameClassifier {
     /** Whether its value may name its siblings. */
     final boolean label;
 
+    /** The length of the name in quotes and with a colon. */
+    final int memberPrefixLength;
+
+    /** The first 24 bytes of that prefix, and their masks. */
+    private final long firstWord;
+
+    private final long secondWord;
+    private final long thirdWord;
+    private final long firstMask;
+    private final long secondMask;
+    private final long thirdMask;
+
+    /**
+     * The slot of the name that last followed this one. It is only a hint, so races are harmless.
+     */
+    private int successorSlot;
+
     private Name(byte[] text, Sensitivity sensitivity, boolean plain, boolean partlyConfigured) {
       this.partlyConfigured = partlyConfigured;
       neutral = plain && !partlyConfigured && sensitivity.compareTo(Sensitivity.LINK) < 0;
@@ -128,6 +148,26 @@ final class NameClassifier {
       tail = packTail(text, 0, text.length);
       this.sensitivity = sensitivity;
       this.plain = plain;
+      byte[] prefix = ('"' + new String(text, ISO_8859_1) + "\":").getBytes(ISO_8859_1);
+      memberPrefixLength = prefix.length;
+      byte[] mask = new byte[prefix.length];
+      Arrays.fill(mask, (byte) -1);
+      firstWord = PackedBytes.readWord(prefix, 0);
+      secondWord = PackedBytes.readWord(prefix, Long.BYTES);
+      thirdWord = PackedBytes.readWord(prefix, 2 * Long.BYTES);
+      // No masked word equals a word with more bits, so a longer prefix never matches.
+      firstMask = prefix.length > 3 * Long.BYTES ? 0 : PackedBytes.readWord(mask, 0);
+      secondMask = PackedBytes.readWord(mask, Long.BYTES);
+      thirdMask = PackedBytes.readWord(mask, 2 * Long.BYTES);
+    }
+
+    /** Whether a JSON member with this name, and no space before its colon, is at {@code start}. */
+    boolean startsMember(byte[] json, int start, int end) {
+      return (PackedBytes.readWord(json, start) & firstMask) == firstWord
+          && (PackedBytes.readWord(json, start + Long.BYTES) & secondMask) == secondWord
+          && (thirdMask == 0
+              || (PackedBytes.readWord(json, start + 2 * Long.BYTES) & thirdMask) == thirdWord)
+          && start + memberPrefixLength <= end;
     }
   }
 
@@ -181,7 +221,7 @@ final class NameClassifier {
     }
     long head = PackedBytes.packPrefix(text, start, end);
     long tail = packTail(text, start, end);
-    int slot = (int) (((head + 31 * tail) * 0x9e3779b97f4a7c15L) >>> (Long.SIZE - CACHE_BITS));
+    int slot = findSlot(head, tail);
     Name name = cache[slot];
     if (name == null
         || name.head != head
@@ -191,6 +231,27 @@ final class NameClassifier {
       name = createName(Arrays.copyOfRange(text, start, end));
       cache[slot] = name;
     }
+    return name;
+  }
+
+  private static int findSlot(long head, long tail) {
+    return (int) (((head + 31 * tail) * 0x9e3779b97f4a7c15L) >>> (Long.SIZE - CACHE_BITS));
+  }
+
+  /** Returns the predecessor of the first name that a scanner reads. */
+  Name getStartName() {
+    return startName;
+  }
+
+  /** Returns the name that has probably followed {@code name} most recently. */
+  @Nullable Name predictSuccessor(Name name) {
+    return cache[name.successorSlot];
+  }
+
+  /** As {@link #classifyName}, for the name that follows {@code predecessor}. */
+  Name classifySuccessor(Name predecessor, byte[] text, int start, int end) {
+    Name name = classifyName(text, start, end);
+    predecessor.successorSlot = findSlot(name.head, name.tail);
     return name;
   }
 

@@ -97,6 +97,10 @@ final class TextRedaction {
 
   /** Replaces the whole text. A part with a shape gets the token that it gets anywhere else. */
   byte[] replaceAll() {
+    if (Shapes.matchUuid(text, start, end) == end) {
+      // No part of it has a shape.
+      return document.tokenizer.createToken(text, start, end);
+    }
     replacingAll = true;
     byte[] token = replaceRecognized();
     return token == null ? Arrays.copyOfRange(text, start, end) : token;

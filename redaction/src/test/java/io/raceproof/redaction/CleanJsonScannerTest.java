@@ -20,9 +20,11 @@ class CleanJsonScannerTest {
   private static final Tokenizer TOKENIZER = new Tokenizer("key".getBytes(ISO_8859_1));
   private static final int DOCUMENT_COUNT = Integer.getInteger("property.triesFactor", 1) * 40_000;
   private static final String[] NEUTRAL_NAMES =
-      "sku,note,lines,total,value,data,id,member,nick,member_count,name,type,".split(",", -1);
+      "sku,note,customer_quantity_of_x,customer_quantity_of_xy,customer_line_total,lines,total,value,data,id,member,nick,member_count,name,type,"
+          .split(",", -1);
   private static final String[] OTHER_NAMES =
-      "pin,dob,phone,session,password_of_user,a1,ann@example.com,p\\u0069n".split(",", -1);
+      "pin,dob,customer_quantity_of_x_pin,customer_line_pin,phone,session,password_of_user,a1,ann@example.com,p\\u0069n"
+          .split(",", -1);
   private static final String[] SCALARS =
       ("true|false|null|nul|truex|0|-|-12|1.|1.5|1e5|12345678|123456789|-123456789|1234.56789|415.555.0132|1736400000000|"
               + "4111111111111111|4111111111111112|378282246310005|4111111111111111.5|1983|11|'pin'|'my pin'|'password'|'PIN_RESET'|"
@@ -104,13 +106,15 @@ class CleanJsonScannerTest {
   void aShortInertValueIsInertByTheGeneralRule() {
     int inertCount = 0;
     for (int count = 0; count < 10 * DOCUMENT_COUNT; count++) {
-      String word = createWord(17);
-      byte[] text = (createWord(3) + word + createWord(3)).getBytes(ISO_8859_1);
-      int start = random.nextInt(text.length - word.length() + 1);
-      if (InertValues.isShortInert(text, start, start + word.length())) {
+      byte[] text =
+          (createWord(3) + createWord(20) + selectOne("\"", "") + createWord(3))
+              .getBytes(ISO_8859_1);
+      int start = random.nextInt(Math.min(text.length, 3) + 1);
+      int end = InertValues.skipShortInert(text, start);
+      if (end >= 0) {
         inertCount++;
-        assertThat(InertValues.isInertOfAnyLength(text, start, start + word.length()))
-            .as(new String(text, start, word.length(), ISO_8859_1))
+        assertThat(InertValues.isInert(text, start, end))
+            .as(new String(text, start, end - start, ISO_8859_1))
             .isTrue();
       }
     }

@@ -49,6 +49,9 @@ final class EntryScope implements EventHold {
   /** Confined to the emitter's thread. */
   private int chargedCredentialBytes;
 
+  /** Confined to the emitter's thread. */
+  private int rankedEventCount;
+
   /** Creates the scope of a trace's root entry. */
   EntryScope(long traceId, Site site, Supplier<Redactor> redactorFactory) {
     this.redactorFactory = redactorFactory;
@@ -124,6 +127,12 @@ final class EntryScope implements EventHold {
   @Override
   public List<Bytes> listSentValues(Event event) {
     return SentValues.listValues(event.operation());
+  }
+
+  @Override
+  public int takeRank() {
+    rankedEventCount = Math.min(rankedEventCount + 1, Short.MAX_VALUE);
+    return rankedEventCount - 1;
   }
 
   @Override

@@ -114,15 +114,15 @@ public final class HeaderCapture {
 
   public static HeaderCapture of(Map<String, List<String>> headers) {
     HeaderCapture capture = new HeaderCapture();
-    for (Map.Entry<String, List<String>> header : headers.entrySet()) {
-      String name = header.getKey();
-      List<String> values = header.getValue();
-      // HttpURLConnection lists the status line under a null name.
-      for (int index = 0; name != null && index < values.size(); index++) {
-        capture.add(name, Objects.requireNonNullElse(values.get(index), ""));
-      }
-    }
+    headers.forEach(capture::addValues);
     return capture;
+  }
+
+  /** HttpURLConnection lists the status line under a null name. */
+  private void addValues(@Nullable String name, List<String> values) {
+    for (int index = 0, count = values.size(); name != null && index < count; index++) {
+      add(name, Objects.requireNonNullElse(values.get(index), ""));
+    }
   }
 
   /**

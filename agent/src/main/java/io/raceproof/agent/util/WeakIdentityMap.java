@@ -1,6 +1,7 @@
 package io.raceproof.agent.util;
 
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -12,17 +13,21 @@ import org.jspecify.annotations.Nullable;
 public final class WeakIdentityMap<K, V> {
   private final ConcurrentHashMap<Object, V> entries = new ConcurrentHashMap<>();
 
+  /** At least the size of {@code entries}, whose own count is spread over several cache lines. */
+  private final AtomicInteger maxSize = new AtomicInteger();
+
   public @Nullable V get(K key) {
-    return entries.isEmpty() ? null : entries.get(WeakKey.createLookupKey(key));
+    return isEmpty() ? null : entries.get(WeakKey.createLookupKey(key));
   }
 
   public boolean isEmpty() {
-    return entries.isEmpty();
+    return maxSize.get() == 0;
   }
 
   public void put(K key, V value) {
     WeakKey.cleanUpSome();
-    entries.put(new EntryKey(key), value);
+    maxSize.incrementAndGet();
+    countRemoval(entries.put(new EntryKey(key), value));
   }
 
   /** Returns the key's value. Under contention {@code factory} may run more than once. */
@@ -33,12 +38,21 @@ public final class WeakIdentityMap<K, V> {
     }
     WeakKey.cleanUpSome();
     V created = factory.apply(key);
-    present = entries.putIfAbsent(new EntryKey(key), created);
+    maxSize.incrementAndGet();
+    present = countRemoval(entries.putIfAbsent(new EntryKey(key), created));
     return present == null ? created : present;
   }
 
   public @Nullable V remove(K key) {
-    return entries.isEmpty() ? null : entries.remove(WeakKey.createLookupKey(key));
+    return isEmpty() ? null : countRemoval(entries.remove(WeakKey.createLookupKey(key)));
+  }
+
+  /** Returns {@code removed}, which is null if the size stays. */
+  private @Nullable V countRemoval(@Nullable V removed) {
+    if (removed != null) {
+      maxSize.decrementAndGet();
+    }
+    return removed;
   }
 
   /** Skips the keys that were collected. {@code action} may change the map. */
@@ -60,7 +74,7 @@ public final class WeakIdentityMap<K, V> {
 
     @Override
     protected void cleanUp() {
-      entries.remove(this);
+      countRemoval(entries.remove(this));
     }
   }
 }

@@ -44,6 +44,21 @@ public final class PackedBytes {
     return end;
   }
 
+  /** Returns the end of the run of digits at {@code start}, which is at most {@code end}. */
+  public static int skipDigits(byte[] text, int start, int end) {
+    int index = start;
+    long matches;
+    // A carry or borrow only affects the bytes after the first match.
+    while ((matches = markNonDigits(readWord(text, index))) == 0 && index + Long.BYTES < end) {
+      index += Long.BYTES;
+    }
+    return Math.min(end, index + (Long.numberOfTrailingZeros(matches) >>> 3));
+  }
+
+  private static long markNonDigits(long word) {
+    return ((word + LOW_BITS * (0x7f - '9')) | (word - LOW_BITS * '0')) & HIGH_BITS;
+  }
+
   private static boolean isAsciiBlock(byte[] text, int start) {
     long union = 0;
     for (int offset = 0; offset < 4 * Long.BYTES; offset += Long.BYTES) {
