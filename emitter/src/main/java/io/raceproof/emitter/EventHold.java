@@ -42,8 +42,8 @@ public interface EventHold {
     return List.of();
   }
 
-  /** Counts one more of this hold's events, and returns how many preceded it. */
-  default int takeRank() {
+  /** The events of one trace are built in their order of emission, and others in any order. */
+  default long getTraceId() {
     return 0;
   }
 

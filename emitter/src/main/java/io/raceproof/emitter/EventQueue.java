@@ -4,7 +4,6 @@ import io.raceproof.emitter.HoldExtensions.Action;
 import io.raceproof.protocol.batch.EventPart;
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.Event;
-import java.util.Arrays;
 import java.util.LinkedList;
 import java.util.Map;
 import java.util.Objects;
@@ -28,8 +27,6 @@ final class EventQueue {
   /** A drain updates the shared counters in steps of this size, rather than for each event. */
   private static final long RELEASE_BYTES = 64 << 10;
 
-  private static final int RANK_COUNT = 16;
-
   private final AtomicReference<@Nullable DeferredEvent> newest = new AtomicReference<>();
   private final AtomicLong totalBytes = new AtomicLong();
 
@@ -43,8 +40,7 @@ final class EventQueue {
   private volatile Runnable backlogListener = () -> {};
   private final MemoryBudget budget;
   private @Nullable DeferredEvent oldestUnbuilt;
-  private final @Nullable DeferredEvent[] oldestByRank = new DeferredEvent[RANK_COUNT];
-  private final @Nullable DeferredEvent[] newestByRank = new DeferredEvent[RANK_COUNT];
+  private final BuildOrder buildOrder = new BuildOrder();
   private long heldBytes;
 
   /** The bytes of drained events that the budget still counts. */
@@ -94,40 +90,16 @@ final class EventQueue {
   void buildEvents(Predicate<DeferredEvent> builder) {
     buildTakenEvents(builder);
     oldestUnbuilt = takeInOrder();
-    groupByRank();
+    buildOrder.addEvents(oldestUnbuilt);
     buildTakenEvents(builder);
   }
 
-  private void groupByRank() {
-    for (DeferredEvent event = oldestUnbuilt; event != null; event = event.next) {
-      int rank = Math.min(event.hold.takeRank(), RANK_COUNT - 1);
-      DeferredEvent previous = newestByRank[rank];
-      if (previous == null) {
-        oldestByRank[rank] = event;
-      } else {
-        previous.nextOfRank = event;
-      }
-      newestByRank[rank] = event;
-    }
-    Arrays.fill(newestByRank, null);
-  }
-
-  /**
-   * Builds every hold's first event, then every second one, and so on. Events of one rank mostly
-   * run the same code, which then stays in the processor's caches.
-   */
   private void buildTakenEvents(Predicate<DeferredEvent> builder) {
-    for (int rank = 0; rank < RANK_COUNT; rank++) {
-      for (DeferredEvent event = oldestByRank[rank]; event != null; event = oldestByRank[rank]) {
-        oldestByRank[rank] = event.nextOfRank;
-        event.nextOfRank = null;
-        event.sendable = builder.test(event);
-      }
+    for (DeferredEvent event = buildOrder.takeNext();
+        event != null;
+        event = buildOrder.takeNext()) {
+      event.sendable = builder.test(event);
     }
-    queueBuiltEvents();
-  }
-
-  private void queueBuiltEvents() {
     long addedBytes = 0;
     try {
       while (oldestUnbuilt != null) {

@@ -683,6 +683,47 @@ class EmitterSessionTest {
     assertThat(getLastSeal().throughMicros()).isEqualTo(nowMicros);
   }
 
+  @Test
+  void buildsEachTraceInOrderAndSendsAllEventsInTheirOrderOfEmission() {
+    advanceMillis(500);
+    List<String> emittedKeys = new ArrayList<>();
+    List<String> builtKeys = new ArrayList<>();
+    for (int index = 0; index < 60; index++) {
+      long traceId = index < 30 ? 1 : 1 + index % 3;
+      EventHold hold =
+          new EventHold() {
+            @Override
+            public boolean isReleased() {
+              return true;
+            }
+
+            @Override
+            public long getTraceId() {
+              return traceId;
+            }
+          };
+      String key = traceId + ":" + (100 + index);
+      long micros = clock.readMicros();
+      emittedKeys.add(key);
+      emitDeferredEvent(
+          micros,
+          hold,
+          () -> {
+            builtKeys.add(key);
+            return SampleEvents.createWrite(key, micros, 10);
+          });
+    }
+    advanceMillis(500);
+
+    assertThat(builtKeys)
+        .startsWith("1:100", "2:131", "3:132")
+        .containsExactlyInAnyOrderElementsOf(emittedKeys);
+    assertThat(builtKeys.stream().filter(key -> key.startsWith("1:"))).isSorted();
+    assertThat(storedBatches.stream().flatMap(batch -> batch.decodeEvents().stream()))
+        .map(event -> event.accesses().get(0).resource().key())
+        .isEqualTo(emittedKeys);
+  }
+
   private EmitterSession createSession(long bufferBytes) {
     return new EmitterSession(
         new EmitterSettings(SampleEvents.ORIGIN, List.of("a:1", "b:1"), null, bufferBytes),

@@ -49,9 +49,6 @@ final class EntryScope implements EventHold {
   /** Confined to the emitter's thread. */
   private int chargedCredentialBytes;
 
-  /** Confined to the emitter's thread. */
-  private int rankedEventCount;
-
   /** Creates the scope of a trace's root entry. */
   EntryScope(long traceId, Site site, Supplier<Redactor> redactorFactory) {
     this.redactorFactory = redactorFactory;
@@ -130,9 +127,8 @@ final class EntryScope implements EventHold {
   }
 
   @Override
-  public int takeRank() {
-    rankedEventCount = Math.min(rankedEventCount + 1, Short.MAX_VALUE);
-    return rankedEventCount - 1;
+  public long getTraceId() {
+    return traceId;
   }
 
   @Override

@@ -32,8 +32,10 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class BatchTest {
@@ -62,6 +64,28 @@ class BatchTest {
   void reusedWriterProducesSelfContainedBatches() {
     BatchWriter writer = new BatchWriter();
     assertSampleContent(Batch.decode(writeSample(writer)));
+    assertSampleContent(Batch.decode(writeSample(writer)));
+  }
+
+  @Test
+  void contentOfSeveralFramesAndManyIdsSurvive() {
+    List<Event> events = new ArrayList<>();
+    for (int index = 0; index < 900; index++) {
+      byte[] body = new byte[index % 300 == 0 ? 400_000 : 500];
+      new Random(index).nextBytes(body);
+      events.add(
+          createEvent(index)
+              .withOperation(
+                  new Operation(
+                      Protocol.REDIS, "store", Bytes.wrap(body), Bytes.EMPTY, Completion.REPLIED)));
+    }
+    BatchWriter writer = new BatchWriter();
+    events.forEach(writer::addEvent);
+
+    Batch batch = Batch.decode(writer.finishBatch(HEADER));
+
+    assertThat(batch.decodeEvents()).isEqualTo(events);
+    assertThat(batch.sections().traceIds()).containsExactly(LongStream.range(1000, 1300).toArray());
     assertSampleContent(Batch.decode(writeSample(writer)));
   }
 
@@ -187,7 +211,7 @@ class BatchTest {
                 "redis://store:6379/0", "stock:" + index % 7, index % 2 == 0 ? "" : "größe"),
             List.of(AccessType.READ, AccessType.INCREMENT, AccessType.FAILED_CLAIM).get(index % 3),
             values.get(index % 5),
-            values.get(index / 4));
+            values.get(index / 4 % 5));
     return new Event(
         List.of(
                 EventKind.ENTRY,
