@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -43,6 +44,7 @@ final class Database implements AutoCloseable {
   private boolean wholeSecondTimes;
   private Map<String, String> rootsByPartition = Map.of();
   private List<Table> tables = List.of();
+  private PopulatedTables populatedTables;
   private StoredCode storedCode = new StoredCode(List.of());
   private List<List<SqlValue>> schemaVersion = List.of();
 
@@ -54,6 +56,7 @@ final class Database implements AutoCloseable {
 
     connection = server.openConnection(identity.database());
     server.configureControlConnection(connection);
+    populatedTables = new PopulatedTables(server, connection, tables);
   }
 
   SqlIdentity getIdentity() {
@@ -81,11 +84,8 @@ final class Database implements AutoCloseable {
       wholeSecondTimes = server.storesRealSeconds(connection);
       rootsByPartition = server.listPartitions(connection);
       tables = new SchemaReader(server, connection, spellings).readTables();
-      for (Table table : tables) {
-        if (!baselines.containsKey(table.quotedName())) {
-          baselines.put(table.quotedName(), readRows(table));
-        }
-      }
+      populatedTables = new PopulatedTables(server, connection, tables);
+      readAllRows().forEach((table, rows) -> baselines.putIfAbsent(table.quotedName(), rows));
     }
   }
 
@@ -195,6 +195,35 @@ final class Database implements AutoCloseable {
     return baselines.getOrDefault(table.quotedName(), List.of());
   }
 
+  /** Returns the rows of each table, in the order of {@link #getTables}. */
+  Map<Table, List<Row>> readAllRows() throws SQLException {
+    Set<Table> populated = populatedTables.findTables();
+    Map<Table, List<Row>> rowsByTable = new LinkedHashMap<>();
+    for (Table table : tables) {
+      rowsByTable.put(table, populated.contains(table) ? readRows(table) : List.of());
+    }
+    return rowsByTable;
+  }
+
+  /**
+   * As {@link #replaceRows} for each table of {@code rowsByTable}, in its order. With {@code
+   * rereads}, replaces each table's rows in that map by those that the server then holds.
+   */
+  void replaceAllRows(Map<Table, List<Row>> rowsByTable, boolean rereads) throws SQLException {
+    Set<Table> populated = populatedTables.findTables();
+    for (Map.Entry<Table, List<Row>> entry : rowsByTable.entrySet()) {
+      if (populated.contains(entry.getKey()) || !entry.getValue().isEmpty()) {
+        // MySQL runs triggers for the control connection too, and those may fill later tables.
+        if (replaceRows(entry.getKey(), entry.getValue()) && storedCode.hasTriggers()) {
+          populated = populatedTables.findTables();
+        }
+        if (rereads) {
+          entry.setValue(readRows(entry.getKey()));
+        }
+      }
+    }
+  }
+
   List<Row> readRows(Table table) throws SQLException {
     List<Row> rows = new ArrayList<>();
     for (List<SqlValue> values :
@@ -220,11 +249,14 @@ final class Database implements AutoCloseable {
     return rows;
   }
 
-  /** Makes {@code rows} the content of {@code table}. The server supplies their unknown cells. */
-  void replaceRows(Table table, List<Row> rows) throws SQLException {
+  /**
+   * Makes {@code rows} the content of {@code table}. The server supplies their unknown cells.
+   * Returns whether the content differed.
+   */
+  boolean replaceRows(Table table, List<Row> rows) throws SQLException {
     List<Row> current = readRows(table);
     if (current.equals(rows)) {
-      return;
+      return false;
     }
     // A query without ORDER BY sees PostgreSQL's rows in insertion order, so only a common prefix
     // stays.
@@ -250,6 +282,7 @@ final class Database implements AutoCloseable {
           current.subList(keptCount, current.size()));
     }
     insertRows(table, rows.subList(keptCount, rows.size()));
+    return true;
   }
 
   @Override

@@ -52,9 +52,7 @@ final class DatabaseSeed {
   void resetDatabase() throws SQLException {
     database.refreshSchema();
     if (!rowsByTable.isEmpty() && List.copyOf(rowsByTable.keySet()).equals(database.getTables())) {
-      for (Map.Entry<Table, List<Row>> entry : rowsByTable.entrySet()) {
-        database.replaceRows(entry.getKey(), entry.getValue());
-      }
+      database.replaceAllRows(rowsByTable, /* rereads= */ false);
       return;
     }
     recorded = BoundStatement.bindEvents(recordedEvents, database);
@@ -62,12 +60,11 @@ final class DatabaseSeed {
     state = SeedDerivation.deriveState(recorded, replayed);
     overlappedTemplates = SubqueryConflicts.findOverlappedTemplates(state.getReplayedStatements());
     rowsByTable.clear();
-    for (Map.Entry<Table, List<Row>> entry :
-        new SeedBuilder(database, state).buildRows().entrySet()) {
-      database.replaceRows(entry.getKey(), entry.getValue());
-      // The rows as stored include the server's defaults, which must be equal in every run.
-      rowsByTable.put(entry.getKey(), database.readRows(entry.getKey()));
-    }
+    Map<Table, List<Row>> seedRows =
+        new LinkedHashMap<>(new SeedBuilder(database, state).buildRows());
+    // The rows as stored include the server's defaults, which must be equal in every run.
+    database.replaceAllRows(seedRows, /* rereads= */ true);
+    rowsByTable.putAll(seedRows);
     database.advanceSequences();
   }
 
@@ -110,14 +107,16 @@ final class DatabaseSeed {
 
   Map<EventId, Set<Access>> resolveAccesses(List<Event> runEvents) throws SQLException {
     Map<Table, TableChange> changes = new HashMap<>();
-    for (Table table : database.getTables()) {
-      changes.put(
-          table,
-          new TableChange(
-              table,
-              rowsByTable.getOrDefault(table, database.getBaseline(table)),
-              database.readRows(table)));
-    }
+    database
+        .readAllRows()
+        .forEach(
+            (table, rows) ->
+                changes.put(
+                    table,
+                    new TableChange(
+                        table,
+                        rowsByTable.getOrDefault(table, database.getBaseline(table)),
+                        rows)));
     List<Event> events = filterEvents(runEvents);
     List<BoundStatement> statements = BoundStatement.bindEvents(runEvents, database);
     Map<EventId, Set<Access>> accesses =
@@ -140,10 +139,11 @@ final class DatabaseSeed {
    */
   List<StoreState.Entry> snapshotEntries() throws SQLException {
     List<StoreState.Entry> entries = new ArrayList<>();
-    for (Table table : database.getTables()) {
+    for (Map.Entry<Table, List<Row>> content : database.readAllRows().entrySet()) {
+      Table table = content.getKey();
       Set<Row> baseline = new HashSet<>(database.getBaseline(table));
       Map<String, List<Row>> rowsByKey =
-          database.readRows(table).stream()
+          content.getValue().stream()
               .filter(row -> !baseline.contains(row) || state.supersedesRow(table, row))
               .collect(Collectors.groupingBy(table::formatRowKey));
       rowsByKey.forEach(

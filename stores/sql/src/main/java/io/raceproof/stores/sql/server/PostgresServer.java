@@ -132,6 +132,19 @@ final class PostgresServer implements SqlServer {
   }
 
   @Override
+  public List<String> prepareQueries(Connection connection, List<String> queries)
+      throws SQLException {
+    executeStatement(connection, "DEALLOCATE ALL");
+    List<String> executions = new ArrayList<>();
+    for (String query : queries) {
+      String name = "query_" + executions.size();
+      executeStatement(connection, "PREPARE " + name + " AS " + query);
+      executions.add("EXECUTE " + name);
+    }
+    return executions;
+  }
+
+  @Override
   public String getSchemaVersionQuery() {
     return """
         SELECT count(*), sum(xmin::text::bigint) FROM (

@@ -37,6 +37,15 @@ interface SqlServer extends Closeable {
    */
   String runScript(String database, Path script) throws IOException;
 
+  /**
+   * Returns for each of {@code queries} an equivalent one that is cheaper to repeat on {@code
+   * connection}. The results of earlier calls become invalid.
+   */
+  default List<String> prepareQueries(Connection connection, List<String> queries)
+      throws SQLException {
+    return queries;
+  }
+
   /** Returns a query whose result changes whenever a table or index definition does. */
   String getSchemaVersionQuery();
 

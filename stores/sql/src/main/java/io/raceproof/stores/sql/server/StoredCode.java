@@ -44,6 +44,10 @@ record StoredCode(List<Definition> definitions) {
             .toList());
   }
 
+  boolean hasTriggers() {
+    return definitions.stream().anyMatch(definition -> definition.kind == Kind.TRIGGER);
+  }
+
   static Set<String> splitWords(String sql) {
     return Pattern.compile("\\W+")
         .splitAsStream(IGNORED_TEXT.matcher(sql.toLowerCase(Locale.ROOT)).replaceAll(" "))

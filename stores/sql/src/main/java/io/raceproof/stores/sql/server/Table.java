@@ -26,6 +26,12 @@ record Table(
     boolean transactional,
     Set<String> caseInsensitiveColumns,
     Spellings spellings) {
+  /** Tables are keys of maps in each run, and hashing all columns would dominate those. */
+  @Override
+  public int hashCode() {
+    return quotedName.hashCode();
+  }
+
   Column getColumn(String columnName) {
     return columns.stream()
         .filter(column -> column.name.equals(columnName))
