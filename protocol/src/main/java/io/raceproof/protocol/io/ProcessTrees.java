@@ -7,7 +7,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /** Operations on a child process together with the processes that it started. */
 public final class ProcessTrees {
@@ -31,14 +30,8 @@ public final class ProcessTrees {
         && (process.exitValue() == SIGKILL_STATUS || process.exitValue() == SIGTERM_STATUS);
   }
 
-  /** Returns the private resident memory of {@code root} and its descendants. */
-  public static long readResidentBytes(ProcessHandle root) {
-    return Stream.concat(Stream.of(root), root.descendants())
-        .mapToLong(ProcessTrees::readOwnResidentBytes)
-        .sum();
-  }
-
-  private static long readOwnResidentBytes(ProcessHandle process) {
+  /** Returns the private resident memory of {@code process} alone, or 0 if it has exited. */
+  public static long readResidentBytes(ProcessHandle process) {
     try {
       Matcher size =
           RESIDENT_SIZE.matcher(

@@ -2,6 +2,7 @@ package io.raceproof.sandbox.testbed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.example.sandboxed.SampleService;
 import io.raceproof.protocol.clock.Label;
@@ -21,6 +22,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
@@ -310,6 +312,63 @@ class LocalTestbedIT {
     fixture.beginNextRun();
     fixture.injectRequest(wrapped, 1, "/count");
     assertThat(fixture.takeResponses()).containsExactly("1");
+  }
+
+  @Test
+  void spareStartsDuringARunAndServesTheFreshOne() throws IOException {
+    TestbedFixture fixture = TestbedFixture.startRun(FIRST);
+    LocalTestbed testbed = fixture.getTestbed();
+    fixture.injectRequest(FIRST, 1, "/count");
+    long launchCount = testbed.getProcessPool().countLaunches();
+
+    testbed.prepareFreshProcesses();
+    testbed.prepareFreshProcesses();
+    assertThat(testbed.getProcessPool().countLaunches()).isEqualTo(launchCount + 1);
+    fixture.injectRequest(FIRST, 2, "/count");
+    assertThat(fixture.takeResponses()).containsExactly("1", "2");
+
+    Runnable restoreWarmProcesses = testbed.substituteFreshProcesses();
+    fixture.beginNextRun();
+    fixture.injectRequest(FIRST, 1, "/count");
+    assertThat(fixture.takeResponses()).containsExactly("1");
+    restoreWarmProcesses.run();
+    fixture.beginNextRun();
+    fixture.injectRequest(FIRST, 1, "/count");
+    assertThat(fixture.takeResponses()).containsExactly("3");
+    assertThat(testbed.getProcessPool().countLaunches()).isEqualTo(launchCount + 1);
+  }
+
+  @Test
+  void spareMakesItsStartupCallOnceItIsNeeded() throws IOException {
+    replaceBySpare(spare -> spare.getHello() != null);
+  }
+
+  @Test
+  void spareWhoseConnectionMayHaveTimedOutIsDiscarded() throws IOException {
+    assertThat(replaceBySpare(ServiceProcess::isHeldTooLong).isAlive()).isFalse();
+  }
+
+  /** Restarts a service that calls another at start-up, once its spare meets {@code condition}. */
+  private static ServiceProcess replaceBySpare(Predicate<ServiceProcess> condition)
+      throws IOException {
+    Origin wrapped = new Origin(3, "wrapped", "wrapped-1", "");
+    TestbedFixture fixture = TestbedFixture.startRun(wrapped);
+    LocalTestbed testbed = fixture.getTestbed();
+    fixture.injectRequest(wrapped, 1, "/count");
+    testbed.prepareFreshProcesses();
+    ServiceProcess spare =
+        testbed
+            .getProcessPool()
+            .listProcesses(process -> process.getState() == ServiceProcess.State.HELD)
+            .get(0);
+    await().atMost(Duration.ofMinutes(2)).until(() -> condition.test(spare));
+
+    testbed.restartProcesses();
+    fixture.beginNextRun();
+    fixture.injectRequest(wrapped, 1, "/startup");
+    fixture.injectRequest(wrapped, 2, "/count");
+    assertThat(fixture.takeResponses()).containsExactly("echo ping", "1");
+    return spare;
   }
 
   @Test

@@ -70,6 +70,16 @@ final class AgentListener implements EventLoop.ConnectionHandler {
 
   private void readRequest(Agent agent) throws IOException {
     GateConnection.Request request = agent.connection.readRequest();
+    AgentMessage message = request.message();
+    if (message instanceof AgentMessage.NameQuery
+        || !agent.process.deferWhileHeld(
+            () -> agent.socket.runAction(() -> dispatchRequest(agent, request)),
+            mayStartStore(message))) {
+      dispatchRequest(agent, request);
+    }
+  }
+
+  private void dispatchRequest(Agent agent, GateConnection.Request request) throws IOException {
     detector.reportActivity(agent.process.getHandle().pid());
     if (mayStartStore(request.message())) {
       // The sender waits for the reply, so its later messages cannot overtake this one.
@@ -118,7 +128,9 @@ final class AgentListener implements EventLoop.ConnectionHandler {
     }
 
     RunState run = currentRun.get();
-    run.countProgress();
+    if (process.getState() != ServiceProcess.State.HELD) {
+      run.countProgress();
+    }
     if (message instanceof AgentMessage.Listening listener) {
       process.addListener(listener);
     } else if (message instanceof AgentMessage.NameQuery query) {

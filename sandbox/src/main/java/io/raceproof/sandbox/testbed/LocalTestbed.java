@@ -237,6 +237,16 @@ public final class LocalTestbed implements Testbed {
   }
 
   @Override
+  public void prepareFreshProcesses() {
+    try {
+      pool.launchSpares();
+    } catch (SandboxException e) {
+      // The restart repeats the attempt, and reports its failure.
+      SandboxLog.printLine("host", e);
+    }
+  }
+
+  @Override
   public void restartProcessesWithSpares() {
     try {
       restartProcesses(MachineLoad.countIdleCores());

@@ -3,7 +3,6 @@ package io.raceproof.sandbox.testbed;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.gate.AgentMessage;
 import io.raceproof.protocol.image.UnpackedImage;
-import io.raceproof.protocol.io.ProcessTrees;
 import io.raceproof.sandbox.build.BuildSelector;
 import io.raceproof.sandbox.build.ServiceBuild;
 import io.raceproof.sandbox.testbed.ServiceProcess.State;
@@ -85,6 +84,7 @@ public final class ProcessPool {
   }
 
   private void discardEndedProcesses() {
+    listProcesses(ServiceProcess::isHeldTooLong).forEach(ServiceProcess::kill);
     disableSharingAfterFailure();
     List<ServiceProcess> ended = listProcesses(process -> !process.isAlive());
     discardedKilledProcess |= ended.stream().anyMatch(ServiceProcess::wasKilledFromOutside);
@@ -137,7 +137,7 @@ public final class ProcessPool {
   synchronized void replaceUsedProcesses(Collection<Origin> origins, int idleCoreCount) {
     List<ServiceProcess> used =
         listProcesses(process -> process.getOrigin() != null && process.getState() == State.USED);
-    long usedBytes = used.stream().mapToLong(ProcessPool::readResidentBytes).sum();
+    long usedBytes = used.stream().mapToLong(new ProcessMemory()::getBytes).sum();
     used.forEach(ServiceProcess::kill);
     List<Origin> launched = serveOrigins(origins, State.FRESH);
     if (launched.isEmpty()) {
@@ -147,9 +147,38 @@ public final class ProcessPool {
     long setCount =
         Math.min(
             Math.min(MAX_PARALLEL_SET_COUNT, idleCoreCount / launched.size()),
-            computeFreeBytes() / bytesPerSet);
+            computeFreeBytes(new ProcessMemory()) / bytesPerSet);
     for (int setIndex = 1; setIndex < setCount; setIndex++) {
       launched.forEach(origin -> launchProcess(builds.selectBuild(origin), getOverrides(origin)));
+    }
+  }
+
+  /**
+   * Launches a {@code HELD} process for each assigned one that has been used and has no fresh
+   * replacement, if the memory limit allows all of them.
+   */
+  synchronized void launchSpares() {
+    discardEndedProcesses();
+    List<ServiceProcess> spares =
+        new ArrayList<>(
+            listProcesses(
+                process -> process.getOrigin() == null && process.getState() != State.USED));
+    List<ServiceProcess> uncovered = new ArrayList<>();
+    for (ServiceProcess used : listAssignedProcesses()) {
+      if (used.getState() == State.USED) {
+        spares.stream()
+            .filter(
+                spare ->
+                    spare.getBuild().equals(used.getBuild())
+                        && spare.getOverrides().equals(used.getOverrides()))
+            .findFirst()
+            .ifPresentOrElse(spares::remove, () -> uncovered.add(used));
+      }
+    }
+    if (!uncovered.isEmpty()
+        && evictProcesses(uncovered.stream().mapToLong(new ProcessMemory()::getBytes).sum())) {
+      // No agent can register before this method returns.
+      uncovered.forEach(used -> launchProcess(used.getBuild(), used.getOverrides()).holdStartup());
     }
   }
 
@@ -218,7 +247,7 @@ public final class ProcessPool {
   synchronized ServiceProcess obtainProcess(String service) {
     ServiceBuild build = builds.selectBuild(service);
     return listProcesses(other -> other.getBuild().equals(build) && other.isAlive()).stream()
-        .filter(process -> process.getOverrides().isEmpty())
+        .filter(process -> process.getOverrides().isEmpty() && process.getState() != State.HELD)
         .max(Comparator.comparing(ServiceProcess::getState))
         .orElseGet(() -> launchProcess(build, Map.of()));
   }
@@ -282,7 +311,7 @@ public final class ProcessPool {
   public synchronized void enforceMemoryLimit() {
     if (!evictProcesses(0)) {
       processes.values().stream()
-          .max(Comparator.comparingLong(ProcessPool::readResidentBytes))
+          .max(Comparator.comparingLong(new ProcessMemory()::getBytes))
           .ifPresent(
               process ->
                   process.kill(
@@ -295,19 +324,19 @@ public final class ProcessPool {
 
   /** Ends unassigned processes until {@code neededBytes} are free, and returns whether they are. */
   private boolean evictProcesses(long neededBytes) {
-    long freeBytes = computeFreeBytes();
+    ProcessMemory memory = new ProcessMemory();
+    long freeBytes = computeFreeBytes(memory);
     for (ServiceProcess process : listProcesses(other -> other.getOrigin() == null)) {
       if (freeBytes < neededBytes) {
-        freeBytes += readResidentBytes(process);
+        freeBytes += memory.getBytes(process);
         process.kill();
       }
     }
     return freeBytes >= neededBytes;
   }
 
-  private long computeFreeBytes() {
-    return memoryLimitBytes
-        - processes.values().stream().mapToLong(ProcessPool::readResidentBytes).sum();
+  private long computeFreeBytes(ProcessMemory memory) {
+    return memoryLimitBytes - processes.values().stream().mapToLong(memory::getBytes).sum();
   }
 
   /** Reuses processes up to {@code latestState}, and returns the origins that needed a new one. */
@@ -342,6 +371,7 @@ public final class ProcessPool {
           processes.remove(entry.getKey());
           processes.put(entry.getKey(), entry.getValue());
           entry.getValue().setOrigin(origin);
+          entry.getValue().resumeStartup();
         });
     return warm.isPresent();
   }
@@ -356,9 +386,5 @@ public final class ProcessPool {
 
   private Optional<ServiceProcess> findProcess(Origin origin) {
     return listProcesses(process -> origin.equals(process.getOrigin())).stream().findFirst();
-  }
-
-  private static long readResidentBytes(ServiceProcess process) {
-    return ProcessTrees.readResidentBytes(process.getHandle());
   }
 }

@@ -11,6 +11,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,6 +27,9 @@ final class ServiceProcess {
 
   private static final int MAX_UNANSWERED_COUNT = 3;
 
+  /** A client's connect timeout runs in real time, and is commonly 10 s or more. */
+  private static final Duration MAX_CONNECTION_WAIT = Duration.ofSeconds(5);
+
   private final ServiceBuild build;
   private final String service;
   private final ServiceEntry entry;
@@ -36,7 +40,9 @@ final class ServiceProcess {
   private final OutputTail output;
   private final List<AgentMessage.Listening> listeners = new CopyOnWriteArrayList<>();
   private final Set<String> unansweredCalls = new CopyOnWriteArraySet<>();
-  private final long startNanos = System.nanoTime();
+  private final List<Runnable> deferredActions = new ArrayList<>();
+  private volatile long startNanos = System.nanoTime();
+  private @Nullable Long connectionWaitStartNanos;
   private volatile AgentMessage.@Nullable Hello hello;
   private volatile AgentMessage.@Nullable HookFailed firstHookFailure;
   private volatile @Nullable Origin origin;
@@ -46,6 +52,8 @@ final class ServiceProcess {
 
   /** A process passes through these in order. */
   enum State {
+    /** Starts beside the runs, and gets no answer that would let it affect them. Optional. */
+    HELD,
     STARTING,
     /** Ready, and has served no request. */
     FRESH,
@@ -116,6 +124,42 @@ final class ServiceProcess {
 
   void setState(State state) {
     this.state = state;
+  }
+
+  void holdStartup() {
+    state = State.HELD;
+  }
+
+  /**
+   * If the process is {@code HELD}, leaves {@code action} to {@link #resumeStartup} and returns
+   * true. {@code delaysConnection} says that a connection attempt waits for it.
+   */
+  synchronized boolean deferWhileHeld(Runnable action, boolean delaysConnection) {
+    if (state != State.HELD) {
+      return false;
+    }
+    deferredActions.add(action);
+    if (delaysConnection && connectionWaitStartNanos == null) {
+      connectionWaitStartNanos = System.nanoTime();
+    }
+    return true;
+  }
+
+  /** Whether a connection attempt may have timed out, which a normal start would not see. */
+  synchronized boolean isHeldTooLong() {
+    return state == State.HELD
+        && connectionWaitStartNanos != null
+        && System.nanoTime() - connectionWaitStartNanos > MAX_CONNECTION_WAIT.toNanos();
+  }
+
+  /** Makes a {@code HELD} process {@code STARTING}, with its whole start-up timeout. */
+  synchronized void resumeStartup() {
+    if (state == State.HELD) {
+      state = State.STARTING;
+      startNanos = System.nanoTime();
+      deferredActions.forEach(Runnable::run);
+      deferredActions.clear();
+    }
   }
 
   Duration getUptime() {

@@ -67,6 +67,12 @@ public interface Testbed {
    */
   Runnable substituteFreshProcesses();
 
+  /**
+   * Begins to start the processes for the next {@link #substituteFreshProcesses} or restart, and
+   * returns at once. Until then they reach no store and no other process, so runs may continue.
+   */
+  void prepareFreshProcesses();
+
   /** As {@link #restartProcesses}, and uses idle cores to start spares for the next restarts. */
   void restartProcessesWithSpares();
 
