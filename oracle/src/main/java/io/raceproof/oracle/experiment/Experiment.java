@@ -45,6 +45,16 @@ public record Experiment(
         shiftsSequences);
   }
 
+  public Experiment withSubject(Subject replacement) {
+    return new Experiment(
+        seedEdits, replacement, finalEdits, probes, perturbation, shiftsSequences);
+  }
+
+  /** Returns the part that ends with the subject, which has no final edits either. */
+  public Experiment withoutProbes() {
+    return new Experiment(seedEdits, subject, List.of(), List.of(), perturbation, shiftsSequences);
+  }
+
   public Experiment withPerturbation(Perturbation replacement) {
     return new Experiment(seedEdits, subject, finalEdits, probes, replacement, shiftsSequences);
   }

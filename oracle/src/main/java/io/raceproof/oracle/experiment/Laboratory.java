@@ -15,6 +15,11 @@ public interface Laboratory {
 
   List<Reader> findReaders(Resource key);
 
+  /** Whether a trial of the same race on other data has found no repair of {@code key}. */
+  default boolean isKnownUnrepaired(Resource key) {
+    return false;
+  }
+
   /** Returns the words in the actors' request paths that are parameters, not parts of a route. */
   List<String> findPathParameters();
 

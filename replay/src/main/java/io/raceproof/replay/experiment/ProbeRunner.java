@@ -116,6 +116,12 @@ final class ProbeRunner {
         .run();
   }
 
+  /** Lists the recorded events that a run of {@code probe} would execute on its recorded path. */
+  List<Event> listLiveEvents(Probe probe, Set<Resource> changedKeys) {
+    ReplayPlan plan = planProbe(probe, changedKeys);
+    return plan.eventsByActor().get(0).stream().filter(plan.liveSet()::contains).toList();
+  }
+
   /** Starts the processes that {@code probe} needs, which may write to the stores. */
   void startProcesses(Probe probe, Set<Resource> changedKeys) {
     Set<Origin> required = new LinkedHashSet<>(origins);

@@ -5,11 +5,9 @@ import io.raceproof.oracle.experiment.Experiment;
 import io.raceproof.oracle.experiment.Laboratory;
 import io.raceproof.oracle.experiment.Probe;
 import io.raceproof.oracle.experiment.Reader;
-import io.raceproof.oracle.experiment.StateEdit;
 import io.raceproof.oracle.experiment.Subject;
 import io.raceproof.oracle.experiment.Trial;
 import io.raceproof.oracle.experiment.TrialRecord;
-import io.raceproof.oracle.outcome.Behavior;
 import io.raceproof.oracle.outcome.Messages;
 import io.raceproof.oracle.outcome.Tokens;
 import io.raceproof.protocol.config.Declarations;
@@ -28,14 +26,12 @@ import io.raceproof.replay.schedule.PathProbe;
 import io.raceproof.replay.schedule.RunContext;
 import io.raceproof.replay.schedule.RunResult;
 import io.raceproof.replay.schedule.Schedule;
-import io.raceproof.replay.schedule.Scheduler;
-import io.raceproof.stores.api.Seed;
+import io.raceproof.replay.schedule.SerialOrders;
 import io.raceproof.stores.api.StoreDrivers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Base64;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -58,30 +54,48 @@ public final class SandboxLaboratory implements Laboratory {
   private final RunContext context;
   private final ReaderSource readerSource;
   private final boolean statefulProcesses;
+  private final List<String> unrepairedKeys;
   private final ProbeRunner probes;
+  private final SubjectRunner subjects;
+  private final ProbePaths probePaths = new ProbePaths();
   private final Map<Resource, String> patterns = new LinkedHashMap<>();
   private final Map<Experiment, Optional<Run>> runs = new LinkedHashMap<>();
   private final Map<Resource, List<Reader>> readers = new LinkedHashMap<>();
-  private final List<SuspectRun> suspects = new ArrayList<>();
+  private final List<List<Integer>> serialOrders = new ArrayList<>();
+
+  /** For each final state, the first subject that has left it. */
+  private final Map<StoreState, Subject> subjectsByState = new HashMap<>();
+
   private final Set<Resource> changedKeys = new HashSet<>();
   private @Nullable List<String> pathParameters;
   private int cacheRestartCount;
 
-  private record SuspectRun(Schedule schedule, RunResult result) {}
-
   /**
    * With {@code statefulProcesses}, a run that leaves its original path is repeated on fresh ones.
+   *
+   * @param unrepairedKeys see {@link #isKnownUnrepaired}; keys of the same patterns count too
    */
   public SandboxLaboratory(
-      RunContext context, ReaderSource readerSource, boolean statefulProcesses) {
+      RunContext context,
+      ReaderSource readerSource,
+      boolean statefulProcesses,
+      List<String> unrepairedKeys) {
+    this.unrepairedKeys = unrepairedKeys;
     this.statefulProcesses = statefulProcesses;
     this.context = context;
     this.readerSource = readerSource;
     probes = new ProbeRunner(context);
+    subjects = new SubjectRunner(context, probes);
   }
 
-  public void addRun(Subject subject, Run run) {
+  public void addSerialRun(Run run) {
+    serialOrders.add(run.actorOrder());
+    addRun(new Subject.Serial(run.actorOrder()), run);
+  }
+
+  private void addRun(Subject subject, Run run) {
     runs.put(Experiment.of(subject), Optional.of(run));
+    subjectsByState.putIfAbsent(run.finalState(), subject);
     run.steps().stream()
         .flatMap(step -> step.event().accesses().stream())
         .filter(access -> access.type().isWrite())
@@ -89,33 +103,49 @@ public final class SandboxLaboratory implements Laboratory {
   }
 
   public Subject.Suspect addSuspect(Schedule schedule, RunResult result) {
-    SuspectRun suspect = new SuspectRun(schedule, result);
-    if (suspects.isEmpty() || !suspects.get(suspects.size() - 1).equals(suspect)) {
-      addRun(new Subject.Suspect(suspects.size()), result.run());
-      suspects.add(suspect);
-    }
-    return new Subject.Suspect(suspects.size() - 1);
+    Subject.Suspect subject = subjects.addSuspect(schedule, result);
+    addRun(subject, result.run());
+    return subject;
   }
 
   @Override
   public Optional<Run> runExperiment(Experiment experiment) {
     Optional<Run> run = runs.get(experiment);
     if (run == null) {
-      try {
-        run = Optional.of(performExperiment(experiment));
-        if (isAnsweredFromMemory(experiment, run.get())
-            && cacheRestartCount++ < MAX_CACHE_RESTART_COUNT) {
-          context.testbed().restartProcessesWithSpares();
-          run = Optional.of(performExperiment(experiment));
-        }
-      } catch (SandboxException | LiveSetGrewException | IOException e) {
-        // A store may refuse an edit, as when it violates a constraint.
-        LOGGER.debug("{} failed: {}", experiment, e.toString());
-        run = Optional.empty();
-      }
+      Experiment equivalent = selectEquivalent(experiment);
+      run = equivalent.equals(experiment) ? tryExperiment(experiment) : runExperiment(equivalent);
       runs.put(experiment, run);
     }
     return run;
+  }
+
+  /** A probe sees only the state that its subject leaves, which several subjects may share. */
+  private Experiment selectEquivalent(Experiment experiment) {
+    boolean probesFinalState =
+        !experiment.probes().isEmpty()
+            && !statefulProcesses
+            && SubjectRunner.hasActors(experiment.subject())
+            && (experiment.seedEdits().isEmpty() || experiment.shiftsSequences());
+    return findOriginal(experiment.subject())
+        .filter(original -> probesFinalState)
+        .map(original -> subjectsByState.get(original.finalState()))
+        .map(experiment::withSubject)
+        .orElse(experiment);
+  }
+
+  private Optional<Run> tryExperiment(Experiment experiment) {
+    try {
+      Run run = performExperiment(experiment);
+      if (isAnsweredFromMemory(experiment, run) && cacheRestartCount++ < MAX_CACHE_RESTART_COUNT) {
+        context.testbed().restartProcessesWithSpares();
+        run = performExperiment(experiment);
+      }
+      return Optional.of(run);
+    } catch (SandboxException | LiveSetGrewException | IOException e) {
+      // A store may refuse an edit, as when it violates a constraint.
+      LOGGER.debug("{} failed: {}", experiment, e.toString());
+      return Optional.empty();
+    }
   }
 
   @Override
@@ -140,6 +170,13 @@ public final class SandboxLaboratory implements Laboratory {
                           .stream())
               .toList();
         });
+  }
+
+  @Override
+  public boolean isKnownUnrepaired(Resource key) {
+    return unrepairedKeys.stream()
+        .map(name -> StoreDrivers.getPattern(new Resource(key.store(), name, "")))
+        .anyMatch(getPattern(key.withoutField())::equals);
   }
 
   @Override
@@ -217,34 +254,102 @@ public final class SandboxLaboratory implements Laboratory {
       probes.startProcesses(probe, changedKeys);
       var unused = probes.findExampleSeed(probe.traceId());
     }
-    Optional<Run> original =
-        runs.getOrDefault(Experiment.of(experiment.subject()), Optional.empty());
-    boolean unaltered =
-        experiment.seedEdits().isEmpty()
-            && experiment.perturbation() == Perturbation.NONE
-            && !experiment.shiftsSequences();
+    Optional<Run> original = findOriginal(experiment.subject());
+    if (experiment.probes().isEmpty()) {
+      Optional<Run> prefix = findPrefixRun(experiment);
+      return prefix.isPresent() ? prefix.get() : runSubject(experiment);
+    }
+    // A probe that changed nothing leaves the state ready for the next one.
+    if (experiment.withoutProbes().equals(Experiment.of(experiment.subject()))
+        && original.isPresent()
+        && original.get().finalState().equals(context.stores().snapshotState())) {
+      return runProbes(experiment, original.get());
+    }
+    if (statefulProcesses || experiment.probes().size() > 1) {
+      return runProbes(experiment, runSubject(experiment));
+    }
+    Probe probe = experiment.probes().get(0);
+    Optional<Run> restored = subjects.restoreState(experiment);
+    if (restored.isPresent()) {
+      Optional<Run> probed = tryProbes(experiment, restored.get());
+      if (probePaths.isTrusted(probe, probed, probes.listLiveEvents(probe, changedKeys))) {
+        return probed.orElseThrow(SandboxLaboratory::createProbeFailure);
+      }
+    }
+    Run run = runSubject(experiment);
+    subjects.saveState(experiment, run);
+    Optional<Run> probed = tryProbes(experiment, run);
+    if (SubjectRunner.hasActors(experiment.subject())) {
+      probePaths.addRun(probe, probed);
+    }
+    return probed.orElseThrow(SandboxLaboratory::createProbeFailure);
+  }
+
+  private static SandboxException createProbeFailure() {
+    return new SandboxException("The recording cannot serve the probe", "");
+  }
+
+  private Optional<Run> findOriginal(Subject subject) {
+    return runs.getOrDefault(Experiment.of(subject), Optional.empty());
+  }
+
+  /**
+   * The oracle measures the noise of all serial orders together, apart from the solo runs. So the
+   * run of a longer order is needed anyway.
+   */
+  private Optional<Run> findPrefixRun(Experiment experiment) {
+    if (experiment.subject() instanceof Subject.Serial serial
+        && serial.actorOrder().size() > 1
+        && experiment.perturbation() == Perturbation.ALL
+        && subjects.findPrefixRun(experiment).isEmpty()) {
+      var unused =
+          SerialOrders.findExtension(serial.actorOrder(), serialOrders)
+              .flatMap(order -> runExperiment(experiment.withSubject(new Subject.Serial(order))));
+    }
+    return subjects.findPrefixRun(experiment).filter(run -> !isDivertedByMemory(experiment, run));
+  }
+
+  private Run runSubject(Experiment experiment) throws IOException {
     if (statefulProcesses
-        && original.isEmpty()
+        && findOriginal(experiment.subject()).isEmpty()
         && experiment.subject() instanceof Subject.Counterfactual) {
       // No earlier run would show that this one has left its path.
       context.testbed().restartProcessesWithSpares();
     }
-    // A probe that changed nothing leaves the state ready for the next one.
-    Run run =
-        unaltered
-                && original.isPresent()
-                && original.get().finalState().equals(context.stores().snapshotState())
-            ? original.get()
-            : runSubject(experiment);
-    if (original.isPresent()
-        && (experiment.seedEdits().isEmpty() || experiment.shiftsSequences())
-        && statefulProcesses
-        && !listStepKeys(run).equals(listStepKeys(original.get()))) {
-      context.testbed().restartProcessesWithSpares();
-      run = runSubject(experiment);
+    Run run = subjects.runSubject(experiment);
+    if (!isDivertedByMemory(experiment, run)) {
+      return run;
     }
-    Substitution newIds = alignGeneratedIds(original.orElse(run).finalState(), run.finalState());
-    applyEdits(experiment.finalEdits(), newIds);
+    context.testbed().restartProcessesWithSpares();
+    return subjects.runSubject(experiment);
+  }
+
+  private boolean isDivertedByMemory(Experiment experiment, Run run) {
+    return statefulProcesses
+        && (experiment.seedEdits().isEmpty() || experiment.shiftsSequences())
+        && findOriginal(experiment.subject())
+            .filter(
+                original -> !ProbePaths.listStepKeys(run).equals(ProbePaths.listStepKeys(original)))
+            .isPresent();
+  }
+
+  private Optional<Run> tryProbes(Experiment experiment, Run subjectRun) {
+    try {
+      return Optional.of(runProbes(experiment, subjectRun));
+    } catch (SandboxException | LiveSetGrewException | IOException e) {
+      LOGGER.debug("the probes of {} failed: {}", experiment, e.toString());
+      return Optional.empty();
+    }
+  }
+
+  /** Applies the final edits and runs the probes. The stores must hold the state after the run. */
+  private Run runProbes(Experiment experiment, Run subjectRun) throws IOException {
+    Substitution newIds =
+        alignGeneratedIds(
+            findOriginal(experiment.subject()).orElse(subjectRun).finalState(),
+            subjectRun.finalState());
+    subjects.applyEdits(experiment.finalEdits(), newIds);
+    Run run = subjectRun;
     for (Probe probe : experiment.probes()) {
       Map<String, String> substitutions = new HashMap<>(probe.substitutions());
       substitutions.replaceAll((text, replacement) -> newIds.applyTo(replacement));
@@ -252,78 +357,10 @@ public final class SandboxLaboratory implements Laboratory {
           probes.runProbe(
               new Probe(probe.traceId(), substitutions, probe.delay()),
               changedKeys,
-              getSeed(experiment.subject()),
+              subjects.getSeed(experiment.subject()),
               experiment.perturbation());
     }
     return run;
-  }
-
-  private Run runSubject(Experiment experiment) throws IOException {
-    Seed initial = getSeed(experiment.subject());
-    Seed seed =
-        new PreparedSeed(
-            initial,
-            () -> {
-              initial.resetStores();
-              applyEdits(experiment.seedEdits(), new Substitution(Map.of()));
-              if (experiment.shiftsSequences()) {
-                context.stores().shiftSequences();
-              }
-            });
-    if (experiment.subject().equals(Subject.SEED)
-        || experiment.subject() instanceof Subject.Example) {
-      seed.resetStores();
-      return new Run(List.of(), List.of(), context.stores().snapshotState());
-    }
-    return Scheduler.executeSchedule(
-            context.withSeed(seed),
-            createSchedule(experiment.subject()).withPerturbation(experiment.perturbation()),
-            false)
-        .run();
-  }
-
-  private Seed getSeed(Subject subject) throws IOException {
-    return subject instanceof Subject.Example example
-        ? probes
-            .findExampleSeed(example.traceId())
-            .orElseThrow(() -> new SandboxException("The example has no state of its own", ""))
-        : context.seed();
-  }
-
-  private Schedule createSchedule(Subject subject) {
-    if (subject instanceof Subject.Serial serial) {
-      return Schedule.ofReference(serial.actorOrder());
-    }
-    if (subject instanceof Subject.Suspect suspect) {
-      return suspects.get(suspect.index()).schedule;
-    }
-    Subject.Counterfactual counterfactual = (Subject.Counterfactual) subject;
-    RunResult result = suspects.get(counterfactual.suspect().index()).result;
-    String stepKey = result.run().steps().get(counterfactual.stepIndex()).stepKey();
-    Map<Integer, Integer> operationCounts = new HashMap<>();
-    return new Schedule(
-        Schedule.Mode.REFERENCE,
-        result.operations().stream()
-            .takeWhile(step -> !step.stepKey().equals(stepKey))
-            .map(RunStep::actorIndex)
-            .map(
-                actor -> new Schedule.Segment(actor, operationCounts.merge(actor, 1, Integer::sum)))
-            .toList(),
-        result.run().actorOrder().stream()
-            .sorted(Comparator.comparing(actor -> actor == counterfactual.actor()))
-            .toList());
-  }
-
-  private void applyEdits(List<StateEdit> edits, Substitution newIds) throws IOException {
-    for (StateEdit edit : edits) {
-      if (edit.value() == null) {
-        context.stores().deleteEntry(newIds.applyTo(edit.key()));
-      } else {
-        context
-            .stores()
-            .replaceEntry(newIds.applyTo(new StoreState.Entry(edit.key(), edit.value())));
-      }
-    }
   }
 
   /**
@@ -348,9 +385,5 @@ public final class SandboxLaboratory implements Laboratory {
         .filter(key -> other.findValue(key).isEmpty())
         .map(Resource::key)
         .toList();
-  }
-
-  private static List<String> listStepKeys(Run run) {
-    return run.steps().stream().filter(Behavior::isOperation).map(RunStep::stepKey).toList();
   }
 }

@@ -16,34 +16,41 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Finds by experiment which recorded words a proof needs. A trial replaces some groups of words by
- * tokens under a random key that is never stored, and repeats the proof. If it finds the same harm,
- * its input and proof replace the previous ones. Otherwise each half of the groups is tried. A
+ * tokens under a random key that is never stored. It succeeds if the proof's schedule takes the
+ * same path, or else if the whole proof finds the same harm. After a failure, each half of the
+ * groups is tried. The proof is then repeated once on the result, and if that fails, the search
+ * starts again with whole proofs only. So the returned proof always ran on the returned input. A
  * failed trial never changes the verdict. See journal/minimization.md. An instance is used once.
  */
 public final class Minimizer {
   private static final Logger LOGGER = LoggerFactory.getLogger(Minimizer.class);
-
   private static final int MAX_TRIAL_COUNT = 24;
 
   private final ProofInput original;
-  private final Function<ProofInput, Verdict> prover;
+  private final VariantProver prover;
   private final InstantSource clock;
   private final Vocabulary vocabulary;
   private final Tokenizer tokenizer;
-  private Set<String> replacedWords = Set.of();
+
+  /** The words that are replaced in {@code input}, on which {@code proof} ran. */
+  private Set<String> provenWords = Set.of();
+
   private ProofInput input;
   private Proof proof;
+
+  /** The words of the last successful trial. */
+  private Set<String> replacedWords = Set.of();
+
+  private boolean acceptsEqualPaths = true;
   private int trialCount;
 
   /** {@code prover} repeats {@code proof} on a variant of {@code input}. */
-  public Minimizer(
-      ProofInput input, Proof proof, Function<ProofInput, Verdict> prover, InstantSource clock) {
+  public Minimizer(ProofInput input, Proof proof, VariantProver prover, InstantSource clock) {
     original = input;
     this.input = input;
     this.proof = proof;
@@ -57,6 +64,30 @@ public final class Minimizer {
 
   public Verdict.Reproduced minimizeProof() {
     Instant start = clock.instant();
+    bisectGroups();
+    if (!replacedWords.equals(provenWords)
+        && !proveVariant(
+            replacedWords, createVariant(replacedWords), /* searchesRepairs= */ false)) {
+      acceptsEqualPaths = false;
+      replacedWords = provenWords;
+      bisectGroups();
+    }
+    List<String> originals = vocabulary.listOriginals(provenWords);
+    LOGGER.debug(
+        "replaced {} words and kept {} in {} trials and {} ms{}",
+        provenWords.size(),
+        originals.size(),
+        trialCount,
+        Duration.between(start, clock.instant()).toMillis(),
+        acceptsEqualPaths ? "" : ", with whole proofs");
+    return new Verdict.Reproduced(
+        proof.withFetchedEvidence(List.of(), input.readers()),
+        input.candidate().withKeptOriginals(originals));
+  }
+
+  private void bisectGroups() {
+    Instant start = clock.instant();
+    trialCount = 0;
     List<Group> groups = vocabulary.listGroups();
     Deque<List<Group>> pending = new ArrayDeque<>();
     for (Set<Rank> ranks :
@@ -69,16 +100,6 @@ public final class Minimizer {
         }
       }
     }
-    List<String> originals = vocabulary.listOriginals(replacedWords);
-    LOGGER.debug(
-        "replaced {} words and kept {} in {} trials and {} ms",
-        replacedWords.size(),
-        originals.size(),
-        trialCount,
-        Duration.between(start, clock.instant()).toMillis());
-    return new Verdict.Reproduced(
-        proof.withFetchedEvidence(List.of(), input.readers()),
-        input.candidate().withKeptOriginals(originals));
   }
 
   /** However slow trials are, free text gets one with the plain words and one without them. */
@@ -112,11 +133,24 @@ public final class Minimizer {
       return true;
     }
     trialCount++;
-    ProofInput variant = new Substitution(tokenizer, words).applyTo(original);
-    Verdict verdict = prover.apply(variant);
+    ProofInput variant = createVariant(words);
+    if ((acceptsEqualPaths && prover.repeatsPath(variant))
+        || proveVariant(words, variant, /* searchesRepairs= */ true)) {
+      replacedWords = words;
+      return true;
+    }
+    return false;
+  }
+
+  private ProofInput createVariant(Set<String> words) {
+    return new Substitution(tokenizer, words).applyTo(original);
+  }
+
+  private boolean proveVariant(Set<String> words, ProofInput variant, boolean searchesRepairs) {
+    Verdict verdict = prover.proveVariant(variant, searchesRepairs);
     if (verdict instanceof Verdict.Reproduced confirmed
         && describeFinding(confirmed.proof()).equals(describeFinding(proof))) {
-      replacedWords = words;
+      provenWords = words;
       input = variant;
       proof = confirmed.proof();
       return true;

@@ -2,6 +2,7 @@ package io.raceproof.replay.minimize;
 
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.finding.Evidence;
+import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.ReaderExamples;
@@ -49,18 +50,33 @@ public final class MinimizingProver {
         ? new Minimizer(
                 new ProofInput(candidate, List.copyOf(answers)),
                 confirmed.proof(),
-                variant -> proveVariant(prover, variant),
+                new SandboxVariants(prover, confirmed.proof()),
                 InstantSource.system())
             .minimizeProof()
         : verdict;
   }
 
-  private static Verdict proveVariant(Prover prover, ProofInput variant) {
-    try {
-      return prover.proveVariant(variant.candidate(), ReaderExamples.toSource(variant.readers()));
-    } catch (RuntimeException failure) {
-      // A store may reject a token, as for a column of an enum type.
-      return new Verdict.Inconclusive(failure.toString(), "");
+  /** A store may reject a token with any exception, as for a column of an enum type. */
+  private record SandboxVariants(Prover prover, Proof proof) implements VariantProver {
+    @Override
+    public boolean repeatsPath(ProofInput variant) {
+      try {
+        return prover.repeatsPath(variant.candidate(), proof);
+      } catch (RuntimeException failure) {
+        return false;
+      }
+    }
+
+    @Override
+    public Verdict proveVariant(ProofInput variant, boolean searchesRepairs) {
+      try {
+        return prover.proveVariant(
+            variant.candidate(),
+            ReaderExamples.toSource(variant.readers()),
+            searchesRepairs ? List.of() : proof.diagnosis().resources());
+      } catch (RuntimeException failure) {
+        return new Verdict.Inconclusive(failure.toString(), "");
+      }
     }
   }
 }

@@ -31,6 +31,9 @@ final class Exploration {
   /** Bounds the search for requests with hundreds of operations, such as batch jobs. */
   private static final int MAX_OPERATION_COUNT = 8_000;
 
+  private static final Verdict.Inconclusive VARIANT_IS_HARMLESS =
+      new Verdict.Inconclusive("No schedule of the variant did harm", "");
+
   private final RunContext context;
   private final ReplayPlan plan;
   private final Runner runner;
@@ -64,7 +67,7 @@ final class Exploration {
 
   /** Throws {@link StateLeakException} if warm processes turn out to remember earlier runs. */
   Verdict explore() throws IOException {
-    if (options.provenSchedule == null) {
+    if (options.variant == null) {
       prepareProcesses();
     }
     Verdict verdict = judge.completeVerdict(searchSchedules());
@@ -118,28 +121,19 @@ final class Exploration {
   }
 
   private Verdict searchSchedules() throws IOException {
-    for (int actor : plan.listActors()) {
-      runReference(List.of(actor));
-    }
-    if (options.provenSchedule == null) {
-      references.checkRepeatable(List.of(0));
-    }
-    checkConflictReached();
+
     List<List<Integer>> orders =
         ScheduleSearch.listOrders(plan.listActors()).stream()
             .filter(order -> order.size() > 1 && followsPublishers(order))
             .toList();
-    for (List<Integer> order :
-        orders.stream().filter(new OutsideCauses(plan)::allowsOrder).toList()) {
-      runReference(order);
-    }
+    runReferences(orders.stream().filter(new OutsideCauses(plan)::allowsOrder).toList());
     Optional<Verdict.Inconclusive> doubt = clearance.findDoubt();
     if (doubt.isPresent()) {
       return doubt.get();
     }
     ScheduleSearch search = startSearch(orders);
-    if (options.provenSchedule != null) {
-      search.addFirstSchedule(options.provenSchedule);
+    if (options.variant != null) {
+      search.addFirstSchedule(options.variant.schedule);
     }
     int runCount = 0;
     for (Optional<Schedule> next = search.takeSchedule();
@@ -163,7 +157,27 @@ final class Exploration {
       runPausedSchedules();
       runContendedSchedules();
     }
-    return clearance.decideVerdict(runCount);
+    // A variant counts only with a proof, so nothing rests on its clearance.
+    return options.variant == null
+        ? clearance.decideVerdict(runCount)
+        : clearance.findDoubt().orElse(VARIANT_IS_HARMLESS);
+  }
+
+  /** Runs each actor alone, and then {@code serialOrders}. */
+  private void runReferences(List<List<Integer>> serialOrders) throws IOException {
+    // Only a run on the recorded build yields its prefixes.
+    List<List<Integer>> extensions = options.recordedBuild() ? serialOrders : List.of();
+    boolean checksMemory = options.variant == null && options.reuse == ProcessReuse.WARM;
+    for (int actor : plan.listActors()) {
+      runReference(List.of(actor), checksMemory && actor == 0 ? List.of() : extensions);
+    }
+    if (checksMemory) {
+      references.checkRepeatable(List.of(0), extensions);
+    }
+    checkConflictReached();
+    for (List<Integer> order : serialOrders) {
+      runReference(order, extensions);
+    }
   }
 
   private void runContendedSchedules() throws IOException {
@@ -312,8 +326,9 @@ final class Exploration {
     return RejectedRequests.findDoubt(plan.recording().streamEvents().toList(), injected);
   }
 
-  private void runReference(List<Integer> order) throws IOException {
-    RunResult result = references.addRun(order);
+  private void runReference(List<Integer> order, List<List<Integer>> extensions)
+      throws IOException {
+    RunResult result = references.addRun(order, extensions);
     clearance.addRun(result.run());
     if (result.doubt() == null) {
       return;
@@ -356,27 +371,31 @@ final class Exploration {
   }
 
   /**
+   * What the proof of a plan with other data has established.
+   *
+   * @param schedule its harmful schedule
+   * @param unrepairedKeys the keys that no job or reader repairs
+   */
+  record Variant(Schedule schedule, List<String> unrepairedKeys) {}
+
+  /**
    * How to explore.
    *
-   * @param provenSchedule if not null, the plan is a variant of one on which this schedule has been
-   *     proven harmful
+   * @param variant null unless the plan is a variant of a proven one
    */
   record Options(
       ReaderSource readers,
       Goal goal,
       ProvenCauses provenCauses,
       ProcessReuse reuse,
-      @Nullable Schedule provenSchedule) {
+      @Nullable Variant variant) {
     boolean recordedBuild() {
       return goal.rerunProof == null;
     }
 
     /** Whether the search has the recorded build, requests and start values. */
     boolean isFirstSearch() {
-      return recordedBuild()
-          && goal.limit == null
-          && goal.outsideOrder == null
-          && provenSchedule == null;
+      return recordedBuild() && goal.limit == null && goal.outsideOrder == null && variant == null;
     }
 
     Options withLimit(CheckedCounter.Limit limit) {
@@ -385,7 +404,7 @@ final class Exploration {
           new Goal(goal.rerunProof, /* explainsAnomaly= */ false, limit),
           provenCauses,
           reuse,
-          provenSchedule);
+          variant);
     }
 
     Options withOutsideOrder(OutsideOrder order) {
@@ -394,11 +413,11 @@ final class Exploration {
           new Goal(goal.rerunProof, /* explainsAnomaly= */ false, goal.limit, order),
           provenCauses,
           reuse,
-          provenSchedule);
+          variant);
     }
 
     Options withoutReuse() {
-      return new Options(readers, goal, provenCauses, ProcessReuse.NONE, provenSchedule);
+      return new Options(readers, goal, provenCauses, ProcessReuse.NONE, variant);
     }
   }
 }

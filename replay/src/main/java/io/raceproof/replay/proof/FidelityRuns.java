@@ -4,6 +4,7 @@ import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.run.Run;
 import io.raceproof.protocol.run.RunStep;
@@ -12,6 +13,7 @@ import io.raceproof.replay.fidelity.Fidelity;
 import io.raceproof.replay.plan.ActorSet;
 import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.schedule.RunContext;
+import io.raceproof.replay.schedule.RunResult;
 import io.raceproof.replay.schedule.Schedule;
 import io.raceproof.stores.api.StoreDrivers;
 import java.io.IOException;
@@ -62,12 +64,36 @@ final class FidelityRuns {
     boolean branches = plan.actors() instanceof ActorSet.Branches;
     for (int actor = runsByActor.size(); actor < plan.actors().size(); actor++) {
       List<Integer> order = branches ? plan.listActors() : List.of(actor);
-      runsByActor.add(
-          branches && actor > 0
-              ? runsByActor.get(0)
-              : runner.execute(new Schedule(Schedule.Mode.FIDELITY, List.of(), order)).run());
+      runsByActor.add(branches && actor > 0 ? runsByActor.get(0) : obtainRun(order));
     }
     return new Fidelity(plan, context.counterparts(), runsByActor);
+  }
+
+  /** A reference in which each command got its recorded result needs no values restored. */
+  private Run obtainRun(List<Integer> order) throws IOException {
+    Optional<RunResult> reference =
+        runner
+            .getHistory()
+            .findReference(order)
+            .filter(result -> result.doubt() == null)
+            .filter(result -> result.operations().stream().allMatch(this::hasRecordedResult));
+    return reference.isPresent()
+        ? reference.get().run()
+        : runner.execute(new Schedule(Schedule.Mode.FIDELITY, List.of(), order)).run();
+  }
+
+  private boolean hasRecordedResult(RunStep step) {
+    Operation actual = step.event().operation();
+    return step.event().kind() != EventKind.COMMAND
+        || context
+            .counterparts()
+            .findRecorded(step.stepKey())
+            .map(Event::operation)
+            .filter(
+                recorded ->
+                    recorded.completion() == actual.completion()
+                        && recorded.response().equals(actual.response()))
+            .isPresent();
   }
 
   /** Some run must make each recorded write, even one that follows a result that differs. */

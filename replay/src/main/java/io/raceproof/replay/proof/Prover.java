@@ -18,6 +18,7 @@ import io.raceproof.replay.plan.Planner;
 import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.schedule.LiveSetGrewException;
 import io.raceproof.replay.schedule.RunContext;
+import io.raceproof.replay.schedule.RunResult;
 import io.raceproof.replay.schedule.Schedule;
 import io.raceproof.sandbox.testbed.Testbed;
 import io.raceproof.stores.api.StoreSet;
@@ -88,18 +89,54 @@ public final class Prover {
   /**
    * Repeats the last proof on {@code variant}, a copy of its candidate with other data. It explores
    * only the proof's plan, starts with its schedule and reuses its processes.
+   *
+   * @param unrepairedKeys the keys for which no repair is searched
    */
-  public Verdict proveVariant(Candidate variant, ReaderSource variantReaders) {
-    Planner planner = new Planner(variant, declarations, testbed::canStartService);
-    ReplayPlan plan = lastPlanSelector.apply(planner);
+  public Verdict proveVariant(
+      Candidate variant, ReaderSource variantReaders, List<String> unrepairedKeys) {
     return explorePlan(
-        plan,
+        planVariant(variant),
         new Exploration.Options(
             variantReaders,
             new Exploration.Goal(null, /* explainsAnomaly= */ false, lastLimit),
             provenCauses,
             lastReuse,
-            Objects.requireNonNull(lastHarmfulSchedule)));
+            new Exploration.Variant(Objects.requireNonNull(lastHarmfulSchedule), unrepairedKeys)));
+  }
+
+  /**
+   * Whether the schedule of {@code proof}, the last one, takes the same path on {@code variant}.
+   */
+  public boolean repeatsPath(Candidate variant, Proof proof) {
+    ReplayPlan plan = planVariant(variant);
+    while (true) {
+      try {
+        RunContext context = RunContext.start(testbed, stores, plan, /* recordedBuild= */ true);
+        RunResult result =
+            new Runner(startFromLimit(context, lastLimit), lastReuse)
+                .execute(Objects.requireNonNull(lastHarmfulSchedule));
+        return result.doubt() == null
+            && RunPaths.areEqual(
+                result.run(), Objects.requireNonNull(proof.certificate()).suspect());
+      } catch (LiveSetGrewException e) {
+        // The next run has the added processes.
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+
+  private ReplayPlan planVariant(Candidate variant) {
+    return lastPlanSelector.apply(new Planner(variant, declarations, testbed::canStartService));
+  }
+
+  private static RunContext startFromLimit(
+      RunContext context, CheckedCounter.@Nullable Limit limit) {
+    return limit == null
+        ? context
+        : CheckedCounter.find(context.plan())
+            .map(counter -> counter.startFrom(context, limit.value()))
+            .orElse(context);
   }
 
   public Verdict proveCandidate(Candidate candidate) {
@@ -342,12 +379,8 @@ public final class Prover {
               "point services." + origin.service() + ".command or image at the deployed build");
         }
       }
-      Optional<CheckedCounter> counter = CheckedCounter.find(plan);
       CheckedCounter.Limit limit = options.goal().limit();
-      RunContext start =
-          counter.isPresent() && limit != null
-              ? counter.get().startFrom(context, limit.value())
-              : context;
+      RunContext start = startFromLimit(context, limit);
       OutsideOrder order = options.goal().outsideOrder();
       start = order == null ? start : start.withOutsideOrder(order);
       if (!options.recordedBuild()) {
@@ -371,7 +404,7 @@ public final class Prover {
     } catch (LiveSetGrewException e) {
       return explorePlan(plan, options);
     } catch (StateLeakException e) {
-      return options.provenSchedule() == null
+      return options.variant() == null
           ? explorePlan(plan, options.withoutReuse())
           : new Verdict.Inconclusive("The variant diverges from its recording", "");
     } catch (SandboxException e) {

@@ -12,7 +12,6 @@ import io.raceproof.replay.schedule.RunResult;
 import io.raceproof.replay.schedule.Schedule;
 import io.raceproof.replay.schedule.ScheduleSearch;
 import java.io.IOException;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -61,13 +60,11 @@ final class Reproduction {
     Schedule schedule = first.schedule();
     Proof repeated = buildProof(judge, first, diagnosis, runner.executeWithStates(schedule));
     if (!condition.test(repeated)
-        || options.provenSchedule() != null
+        || options.variant() != null
         || options.provenCauses().isReported(repeated)) {
       return Optional.of(repeated).filter(condition);
     }
-    for (List<Integer> order : references.listOrders()) {
-      references.checkRepeatable(order);
-    }
+    references.checkAllRepeatable();
     if (options.recordedBuild()) {
       fidelity.checkHarm(first.result().run());
     }

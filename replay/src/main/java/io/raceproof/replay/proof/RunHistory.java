@@ -13,6 +13,14 @@ final class RunHistory {
 
   void addResult(Schedule schedule, RunResult result) {
     resultsBySchedule.putIfAbsent(schedule, result);
+    if (!schedule.alteredInputs()) {
+      result
+          .prefixes()
+          .forEach(
+              prefix ->
+                  resultsBySchedule.putIfAbsent(
+                      Schedule.ofReference(prefix.run().actorOrder()), prefix));
+    }
   }
 
   /** Returns the run of the actors of {@code order}, one after the other. */

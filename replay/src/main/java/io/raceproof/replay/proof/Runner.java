@@ -3,7 +3,6 @@ package io.raceproof.replay.proof;
 import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.run.Perturbation;
-import io.raceproof.protocol.run.RunStep;
 import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.schedule.RunContext;
 import io.raceproof.replay.schedule.RunResult;
@@ -80,13 +79,9 @@ final class Runner {
    */
   void checkRepeatable(Schedule schedule, RunResult original) throws IOException {
     if (reuse == ProcessReuse.WARM
-        && !listStepKeys(execute(schedule)).equals(listStepKeys(original))) {
+        && !execute(schedule).listOperationKeys().equals(original.listOperationKeys())) {
       throw new StateLeakException();
     }
-  }
-
-  private static List<String> listStepKeys(RunResult result) {
-    return result.operations().stream().map(RunStep::stepKey).toList();
   }
 
   /**

@@ -195,7 +195,7 @@ final class SuspectJudge {
   private Optional<Proof> addRace(TrialJudge.JudgedRun run) throws IOException {
     Judgment.Anomalous anomaly = run.getAnomaly();
     Proof earlier = options.goal().rerunProof();
-    boolean repeats = earlier != null || options.provenSchedule() != null;
+    boolean repeats = earlier != null || options.variant() != null;
     if ((anomaly.isProven() || earlier != null) && belongsToAnotherSignature(anomaly)) {
       foreignHarms.add(run);
       clearance.addForeignHarm(anomaly.diagnosis().resources().get(0));

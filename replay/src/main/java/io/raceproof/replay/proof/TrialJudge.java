@@ -50,12 +50,12 @@ final class TrialJudge {
             context.plan().contested());
     declarations = context.plan().declarations();
     laboratory =
-        new SandboxLaboratory(context, options.readers(), options.reuse() == ProcessReuse.NONE);
-    references
-        .listOrders()
-        .forEach(
-            order ->
-                laboratory.addRun(new Subject.Serial(order), references.getResult(order).run()));
+        new SandboxLaboratory(
+            context,
+            options.readers(),
+            options.reuse() == ProcessReuse.NONE,
+            options.variant() == null ? List.of() : options.variant().unrepairedKeys());
+    references.listRuns().forEach(laboratory::addSerialRun);
     oracle = new HarmOracle(trial, declarations, laboratory);
   }
 

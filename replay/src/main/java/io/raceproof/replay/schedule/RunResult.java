@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param blocked whether an actor waited for another outside any gate, as for a monitor or a
  *     server's only thread
  * @param feasible false if a suspect run could only end by breaking the outside order
+ * @param prefixes for a serial order without a doubt, the runs of its first actors that {@link
+ *     SerialPrefixes} could derive
  */
 public record RunResult(
     Run run,
@@ -27,7 +29,21 @@ public record RunResult(
     boolean blocked,
     List<OrderWait> orderWaits,
     boolean feasible,
-    ComparedValues comparedValues) {
+    ComparedValues comparedValues,
+    List<RunResult> prefixes) {
+  /** Whether one of this run's prefixes has the actors and operations of {@code shorter}. */
+  public boolean startsWith(RunResult shorter) {
+    return prefixes.stream()
+        .anyMatch(
+            prefix ->
+                prefix.run.actorOrder().equals(shorter.run.actorOrder())
+                    && prefix.listOperationKeys().equals(shorter.listOperationKeys()));
+  }
+
+  public List<String> listOperationKeys() {
+    return operations.stream().map(RunStep::stepKey).toList();
+  }
+
   /** Whether this run of two actors is equivalent to a serial order. */
   public boolean isSerialPair() {
     return new Interleaving(Footprint.listAll(this), 2, Set.of()).hasIndependentActor();

@@ -134,6 +134,7 @@ public final class Scheduler {
       Set<Integer> idleActors = new HashSet<>();
       boolean blocked = false;
       List<OrderWait> orderWaits = new ArrayList<>();
+      SerialPrefixes prefixes = new SerialPrefixes(context, schedule, log);
       PauseClock storeClock = new PauseClock(schedule, log, context.stores());
       for (int moveCount = 0; ; moveCount++) {
         if (storeClock.awaitStoreTimeout()) {
@@ -156,6 +157,7 @@ public final class Scheduler {
         if (moveCount == MAX_MOVE_COUNT) {
           throw createMoveLimitFailure(context.plan());
         }
+        prefixes.captureBoundary(move.get(), moves);
         finder.addSelection(move.get(), moves);
         List<Integer> operationCounts =
             context.plan().listActors().stream().map(log::countOperations).toList();
@@ -201,7 +203,8 @@ public final class Scheduler {
           blocked,
           orderWaits,
           finder.isFeasible(),
-          ComparedValues.of(context.testbed().listComparisons()));
+          ComparedValues.of(context.testbed().listComparisons()),
+          doubt == null && !blocked ? prefixes.listResults() : List.of());
     } finally {
       context.testbed().endRun();
     }

@@ -121,7 +121,8 @@ record ModelProgram(List<List<Instruction>> actors) {
                 blocked,
                 orderWaits,
                 true,
-                ComparedValues.of(List.of())),
+                ComparedValues.of(List.of()),
+                List.of()),
             machine.getOutcome());
       }
       int actor = move.get().actor();

@@ -27,10 +27,12 @@ import io.raceproof.protocol.json.Json;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.replay.minimize.Minimizer;
 import io.raceproof.replay.minimize.ProofInput;
+import io.raceproof.replay.minimize.VariantProver;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -122,6 +124,42 @@ class MinimizerTest {
         .doesNotContain("Quill");
   }
 
+  @Test
+  void provesOnlyTheResultIfEveryTrialTakesTheSamePath() {
+    List<RecordedRequest> provenRequests = new ArrayList<>();
+
+    Candidate minimized =
+        minimizeProof(
+            createRequest("/carts", "", "state=OPEN&name=Quill".getBytes(UTF_8)),
+            PROOF,
+            request -> true,
+            request -> {
+              provenRequests.add(request);
+              return new Verdict.Reproduced(PROOF);
+            });
+
+    assertThat(getRequest(minimized).body().content().toUtf8()).doesNotContain("OPEN", "Quill");
+    assertThat(provenRequests).containsExactly(getRequest(minimized));
+  }
+
+  @Test
+  void keepsAWordThatTheProofNeedsAlthoughThePathDoesNot() {
+    Candidate minimized =
+        minimizeProof(
+            createRequest("/carts", "", "kind=credit&name=Quill".getBytes(UTF_8)),
+            PROOF,
+            request -> true,
+            request ->
+                request.body().content().toUtf8().contains("credit")
+                    ? new Verdict.Reproduced(PROOF)
+                    : new Verdict.Refuted(""));
+
+    assertThat(getRequest(minimized).body().content().toUtf8())
+        .contains("credit")
+        .doesNotContain("Quill");
+    assertThat(minimized.keptOriginals()).contains("kind: credit");
+  }
+
   private static Proof createProof(int line) {
     ObjectNode proof = Json.MAPPER.valueToTree(PROOF);
     proof
@@ -178,6 +216,14 @@ class MinimizerTest {
 
   private static Candidate minimizeProof(
       RecordedRequest request, Proof proof, Function<RecordedRequest, Verdict> prover) {
+    return minimizeProof(request, proof, variant -> false, prover);
+  }
+
+  private static Candidate minimizeProof(
+      RecordedRequest request,
+      Proof proof,
+      Predicate<RecordedRequest> repeatsPath,
+      Function<RecordedRequest, Verdict> prover) {
     Event entry =
         new Event(
             EventKind.ENTRY,
@@ -192,7 +238,17 @@ class MinimizerTest {
     return new Minimizer(
             new ProofInput(candidate, List.of()),
             proof,
-            variant -> prover.apply(getRequest(variant.candidate())),
+            new VariantProver() {
+              @Override
+              public boolean repeatsPath(ProofInput variant) {
+                return repeatsPath.test(getRequest(variant.candidate()));
+              }
+
+              @Override
+              public Verdict proveVariant(ProofInput variant, boolean searchesRepairs) {
+                return prover.apply(getRequest(variant.candidate()));
+              }
+            },
             InstantSource.fixed(Instant.EPOCH))
         .minimizeProof()
         .minimizedCandidate();

@@ -212,6 +212,9 @@ public record Healing(Comparison comparison) {
    * value.
    */
   public Optional<Repair> findRepair(Cell cell) {
+    if (comparison.getLaboratory().isKnownUnrepaired(comparison.findConcreteKey(cell))) {
+      return Optional.empty();
+    }
     Probes probes = new Probes(comparison);
     List<Probes.BoundProbe> bound = probes.listProbes(cell);
     String key = comparison.findConcreteKey(cell).key();

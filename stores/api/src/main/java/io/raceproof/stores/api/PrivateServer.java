@@ -52,6 +52,11 @@ public interface PrivateServer extends Closeable {
 
   List<StoreState.Entry> snapshotEntries() throws IOException;
 
+  /** Copies the current state, if this kind of server can restore it exactly. */
+  default Checkpoint createCheckpoint() throws IOException {
+    return () -> {};
+  }
+
   /**
    * Executes an operation that an agent sends over its gate connection, and returns a poll's
    * delivery, if any. The agent receives no response field. Any thread may call it.

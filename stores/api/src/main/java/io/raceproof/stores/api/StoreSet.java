@@ -281,6 +281,19 @@ public final class StoreSet implements Closeable {
     return new StoreState(entries);
   }
 
+  /** As {@link PrivateServer#createCheckpoint}, on every server. */
+  public synchronized Checkpoint createCheckpoint() throws IOException {
+    List<Checkpoint> checkpoints = new ArrayList<>();
+    for (PrivateServer server : servers.getServersByRoot().values()) {
+      checkpoints.add(server.createCheckpoint());
+    }
+    return () -> {
+      for (Checkpoint checkpoint : checkpoints) {
+        checkpoint.restoreState();
+      }
+    };
+  }
+
   /** As {@link PrivateStore#replaceEntry}, on whichever server holds the key. */
   public synchronized void replaceEntry(StoreState.Entry entry) throws IOException {
     for (PrivateStore store : listStores(root -> names.isHeldBy(entry.key(), root))) {

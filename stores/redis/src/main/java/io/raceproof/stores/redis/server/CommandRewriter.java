@@ -84,6 +84,23 @@ final class CommandRewriter {
     replayed.stream().findFirst().ifPresent(this::freezeClock);
   }
 
+  /** Returns the action that restores the current clock and the unused recorded choices. */
+  synchronized Runnable saveState() {
+    Map<RedisCommand, List<RedisValue>> savedChoices = new HashMap<>();
+    recordedChoices.forEach((command, choices) -> savedChoices.put(command, List.copyOf(choices)));
+    long savedTickMicros = tickMicros;
+    long savedElapsedMicros = elapsedMicros;
+    return () -> {
+      synchronized (this) {
+        recordedChoices.clear();
+        savedChoices.forEach(
+            (command, choices) -> recordedChoices.put(command, new ArrayDeque<>(choices)));
+        tickMicros = savedTickMicros;
+        elapsedMicros = savedElapsedMicros;
+      }
+    };
+  }
+
   /** Makes the next command equal to {@code recorded} see its clock and get its choices. */
   synchronized void expectCommand(RedisEvent recorded) {
     recorded.forEachReply((command, reply) -> recordedChoices.remove(command));

@@ -40,6 +40,18 @@ final class RedisQueues {
     preparedDelivery = null;
   }
 
+  /** Returns the action that restores the current backlogs and cursors. */
+  synchronized Runnable saveState() {
+    Map<DatabaseKey, KeyContent> savedBacklogs = Map.copyOf(backlogs);
+    Map<Reader, Bytes> savedCursors = Map.copyOf(cursors);
+    return () -> {
+      synchronized (this) {
+        beginRun(savedBacklogs);
+        cursors.putAll(savedCursors);
+      }
+    };
+  }
+
   /** Whether a poll inside a request would return at once. */
   synchronized boolean canProceed(int database, RedisPoll poll) throws IOException {
     if (poll.timeoutIndex() < 0) {

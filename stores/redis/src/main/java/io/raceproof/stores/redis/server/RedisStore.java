@@ -7,6 +7,7 @@ import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.run.StoreState;
 import io.raceproof.protocol.run.StoredValue;
+import io.raceproof.stores.api.Checkpoint;
 import io.raceproof.stores.api.PrivateBroker;
 import io.raceproof.stores.api.PrivateStore;
 import io.raceproof.stores.api.QueuedMessage;
@@ -216,6 +217,18 @@ final class RedisStore implements PrivateStore, PrivateBroker {
       }
     }
     return entries;
+  }
+
+  @Override
+  public Checkpoint createCheckpoint() throws IOException {
+    KeyspaceDump dump = KeyspaceDump.readFrom(server);
+    Runnable restoreRewriter = rewriter.saveState();
+    Runnable restoreQueues = queues.saveState();
+    return () -> {
+      dump.writeTo(server);
+      restoreRewriter.run();
+      restoreQueues.run();
+    };
   }
 
   @Override

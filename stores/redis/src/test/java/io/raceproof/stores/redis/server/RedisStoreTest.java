@@ -14,6 +14,7 @@ import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.run.StoreState;
+import io.raceproof.stores.api.Checkpoint;
 import io.raceproof.stores.api.QueuedMessage;
 import io.raceproof.stores.api.Seed;
 import io.raceproof.stores.api.StoreEnvironment;
@@ -102,6 +103,28 @@ class RedisStoreTest {
 
     assertThat(client.sendCommand("SELECT 20")).contains("out of range");
     assertThat(client.sendCommand("SELECT 19")).isEqualTo("OK");
+  }
+
+  @Test
+  void checkpointRestoresWhatASnapshotOmits() throws IOException {
+    client.recordCommand("GET stock");
+    Seed seed = stores.deriveSeed(client.takeTraces(), event -> true);
+    seed.resetStores();
+    client.sendCommand("HSET order total 5 customer ann");
+    client.sendCommand("XADD events 7-1 status paid");
+    client.sendCommand("XGROUP CREATE events billing 7-1");
+    client.sendCommand("SET lock a PX 1500");
+    StoreState expected = stores.snapshotState();
+    Checkpoint checkpoint = stores.createCheckpoint();
+    seed.resetStores();
+    client.sendCommand("SET surplus 1");
+
+    checkpoint.restoreState();
+
+    assertThat(stores.snapshotState()).isEqualTo(expected);
+    assertThat(client.sendCommand("HKEYS order")).containsSubsequence("total", "customer");
+    assertThat(client.sendCommand("XINFO GROUPS events")).contains("billing", "7-1");
+    assertThat(client.sendCommand("PTTL lock")).isEqualTo("1500");
   }
 
   @Test

@@ -1,0 +1,17 @@
+package io.raceproof.replay.minimize;
+
+import io.raceproof.protocol.finding.Verdict;
+
+/** Tests one proof on variants of its input, from the cheapest test to the strictest. */
+public interface VariantProver {
+  /** Whether one run of the proof's schedule takes the same path on {@code variant}. */
+  boolean repeatsPath(ProofInput variant);
+
+  /**
+   * Repeats the proof on {@code variant}.
+   *
+   * @param searchesRepairs if false, it does not search again for a repair of the harmed keys. That
+   *     search found none on the recorded data, and its runs are no part of a proof
+   */
+  Verdict proveVariant(ProofInput variant, boolean searchesRepairs);
+}
