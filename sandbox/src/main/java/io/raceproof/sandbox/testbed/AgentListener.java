@@ -72,9 +72,10 @@ final class AgentListener implements EventLoop.ConnectionHandler {
     GateConnection.Request request = agent.connection.readRequest();
     AgentMessage message = request.message();
     if (message instanceof AgentMessage.NameQuery
+        || message instanceof AgentMessage.ValuesQuery
         || !agent.process.deferWhileHeld(
             () -> agent.socket.runAction(() -> dispatchRequest(agent, request)),
-            mayStartStore(message))) {
+            mayStartStore(message) || message instanceof AgentMessage.GateReached)) {
       dispatchRequest(agent, request);
     }
   }

@@ -28,7 +28,7 @@ final class ServiceProcess {
   private static final int MAX_UNANSWERED_COUNT = 3;
 
   /** A client's connect timeout runs in real time, and is commonly 10 s or more. */
-  private static final Duration MAX_CONNECTION_WAIT = Duration.ofSeconds(5);
+  private static final Duration MAX_BLOCKED_DURATION = Duration.ofSeconds(5);
 
   private final ServiceBuild build;
   private final String service;
@@ -42,7 +42,7 @@ final class ServiceProcess {
   private final Set<String> unansweredCalls = new CopyOnWriteArraySet<>();
   private final List<Runnable> deferredActions = new ArrayList<>();
   private volatile long startNanos = System.nanoTime();
-  private @Nullable Long connectionWaitStartNanos;
+  private @Nullable Long blockedSinceNanos;
   private volatile AgentMessage.@Nullable Hello hello;
   private volatile AgentMessage.@Nullable HookFailed firstHookFailure;
   private volatile @Nullable Origin origin;
@@ -132,15 +132,15 @@ final class ServiceProcess {
 
   /**
    * If the process is {@code HELD}, leaves {@code action} to {@link #resumeStartup} and returns
-   * true. {@code delaysConnection} says that a connection attempt waits for it.
+   * true. {@code blocksStartup} says that a connection attempt, command or call waits for it.
    */
-  synchronized boolean deferWhileHeld(Runnable action, boolean delaysConnection) {
+  synchronized boolean deferWhileHeld(Runnable action, boolean blocksStartup) {
     if (state != State.HELD) {
       return false;
     }
     deferredActions.add(action);
-    if (delaysConnection && connectionWaitStartNanos == null) {
-      connectionWaitStartNanos = System.nanoTime();
+    if (blocksStartup && blockedSinceNanos == null) {
+      blockedSinceNanos = System.nanoTime();
     }
     return true;
   }
@@ -148,8 +148,8 @@ final class ServiceProcess {
   /** Whether a connection attempt may have timed out, which a normal start would not see. */
   synchronized boolean isHeldTooLong() {
     return state == State.HELD
-        && connectionWaitStartNanos != null
-        && System.nanoTime() - connectionWaitStartNanos > MAX_CONNECTION_WAIT.toNanos();
+        && blockedSinceNanos != null
+        && System.nanoTime() - blockedSinceNanos > MAX_BLOCKED_DURATION.toNanos();
   }
 
   /** Makes a {@code HELD} process {@code STARTING}, with its whole start-up timeout. */
