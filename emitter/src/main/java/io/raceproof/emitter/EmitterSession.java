@@ -1,5 +1,6 @@
 package io.raceproof.emitter;
 
+import io.raceproof.protocol.batch.BatchHeader;
 import io.raceproof.protocol.batch.EmitterLedger;
 import io.raceproof.protocol.batch.Gap;
 import io.raceproof.protocol.clock.HybridClock;
@@ -20,6 +21,7 @@ public final class EmitterSession {
   public static final long TICK_MICROS = 50_000;
 
   private static final long BATCH_INTERVAL_MICROS = 250_000;
+  private static final long MAX_BATCH_INTERVAL_MICROS = 1_000_000;
   private static final long WINDOW_MICROS = 1_000_000;
   private static final long FAILOVER_MICROS = 2_000_000;
   private static final long MAX_HANDSHAKE_MICROS = 16_000_000;
@@ -54,6 +56,7 @@ public final class EmitterSession {
   private String address = "";
   private State state = State.DISCONNECTED;
   private boolean clockSynchronized;
+  private boolean encodesBatches = true;
   private boolean closing;
   private boolean lastSealIssued;
   private int failureCount;
@@ -66,6 +69,12 @@ public final class EmitterSession {
   private long probeIntervalMicros = TICK_MICROS;
   private long pausedUntilMicros;
   private long overloadedUntilMicros;
+  private long lastFrameMicros;
+  private Frame.FlowControl flowControl = Frame.FlowControl.DEFAULT;
+  private long creditCount;
+
+  /** Whether the collector's latest request from this emitter asks for a credit. */
+  private boolean awaitingCredit;
 
   public EmitterSession(
       EmitterSettings settings, String token, HybridClock clock, Transport transport) {
@@ -82,6 +91,28 @@ public final class EmitterSession {
     random = new SplittableRandom(settings.origin().emitterId());
     addresses = settings.collectorAddresses();
     startMicros = clock.readMicros();
+  }
+
+  /**
+   * Returns a session that sends only what {@link #addEncodedBatch} is given. Its caller numbers
+   * and seals the batches, keeps the ledger, and asks the buffer what is sampled out.
+   */
+  public static EmitterSession createForEncodedBatches(
+      EmitterSettings settings, String token, HybridClock clock, Transport transport) {
+    EmitterSession session = new EmitterSession(settings, token, clock, transport);
+    session.encodesBatches = false;
+    return session;
+  }
+
+  /** Sends {@code batch} when the collector allows it. See {@link #createForEncodedBatches}. */
+  public void addEncodedBatch(BatchHeader header, Bytes batch) {
+    outbox.addBatch(header, batch, clock.readLocalMicros());
+    sendBatches();
+  }
+
+  /** Whether unacknowledged batches fill their third of the memory, so that events are dropped. */
+  public boolean isOutboxFull() {
+    return outbox.getStoredBytes() >= settings.bufferBytes() / 3;
   }
 
   /** Returns the buffer, which unlike this class is thread-safe. */
@@ -122,7 +153,7 @@ public final class EmitterSession {
     long now = clock.readLocalMicros();
     extendTimeoutsAfterStall(now);
     if (state == State.READY
-        ? outbox.measureWaitMicros(now) > getAckTimeoutMicros()
+        ? measureWaitMicros(now) > getAckTimeoutMicros()
         : state != State.DISCONNECTED && now >= stateDeadlineMicros) {
       timeoutCount++;
       handleDisconnect();
@@ -153,6 +184,7 @@ public final class EmitterSession {
 
   /** {@code receivedLocalMicros} is the clock's local time at which the frame arrived. */
   public void handleFrame(Frame frame, long receivedLocalMicros) {
+    lastFrameMicros = receivedLocalMicros;
     if (frame instanceof Frame.Ack ack) {
       failureCount = 0;
       timeoutCount = 0;
@@ -176,6 +208,16 @@ public final class EmitterSession {
     } else if (frame instanceof Frame.Sampling sampling) {
       buffer.setSampling(sampling);
       overloadedUntilMicros = receivedLocalMicros + OVERLOAD_HOLD_MICROS;
+    } else if (frame instanceof Frame.FlowControl control) {
+      if (control.creditsRequired() != flowControl.creditsRequired()) {
+        outbox.resetWindow();
+        awaitingCredit = false;
+      }
+      flowControl = control;
+    } else if (frame instanceof Frame.Credit credit) {
+      creditCount++;
+      sendCreditedBatches(credit.byteCount());
+      sendCreditRequest();
     } else {
       handleDisconnect();
     }
@@ -188,6 +230,9 @@ public final class EmitterSession {
     outbox.requeueInFlightBatches();
     state = State.DISCONNECTED;
     pausedUntilMicros = 0;
+    flowControl = Frame.FlowControl.DEFAULT;
+    creditCount = 0;
+    awaitingCredit = false;
     failureCount++;
     stateDeadlineMicros =
         clock.readLocalMicros()
@@ -201,12 +246,27 @@ public final class EmitterSession {
    * cost another TLS handshake.
    */
   private void extendTimeoutsAfterStall(long now) {
-    long stallMicros = now - lastTickMicros - BATCH_INTERVAL_MICROS;
+    long stallMicros = now - lastTickMicros - getBatchIntervalMicros();
     lastTickMicros = now;
     if (stallMicros > 0 && state != State.DISCONNECTED) {
       stateDeadlineMicros += stallMicros;
+      lastFrameMicros = Math.min(now, lastFrameMicros + stallMicros);
       outbox.excludeFromWait(stallMicros, now);
     }
+  }
+
+  /** Returns how long an acknowledgement, or any frame while a credit is awaited, is overdue. */
+  private long measureWaitMicros(long now) {
+    return Math.max(outbox.measureWaitMicros(now), awaitingCredit ? now - lastFrameMicros : 0);
+  }
+
+  /** A seal within each slice separates the gap before it from the gap after it. */
+  private long getBatchIntervalMicros() {
+    return Math.max(
+        BATCH_INTERVAL_MICROS,
+        Math.min(
+            buffer.getSampling().hasSlice() ? WINDOW_MICROS / 2 : MAX_BATCH_INTERVAL_MICROS,
+            flowControl.batchIntervalMillis() * 1000L));
   }
 
   private void connectToNextCollector(long now) {
@@ -237,7 +297,10 @@ public final class EmitterSession {
    * in turn, so that a uniformly slow cluster still makes progress.
    */
   private long getAckTimeoutMicros() {
-    int factor = clock.readLocalMicros() < overloadedUntilMicros ? OVERLOAD_TIMEOUT_FACTOR : 1;
+    int factor =
+        flowControl.creditsRequired() || clock.readLocalMicros() < overloadedUntilMicros
+            ? OVERLOAD_TIMEOUT_FACTOR
+            : 1;
     return FAILOVER_MICROS * Math.min(4, factor + timeoutCount / addresses.size());
   }
 
@@ -276,12 +339,13 @@ public final class EmitterSession {
               startMicros,
               transport.getProbePort(),
               token,
-              transport.getProbeHost()));
+              transport.getProbeHost(),
+              /* supportsCredits= */ true));
     }
   }
 
   private void sealIfDue(long now) {
-    if (!clockSynchronized || lastSealIssued) {
+    if (!clockSynchronized || lastSealIssued || !encodesBatches) {
       return;
     }
     boolean due = now >= nextBatchMicros || buffer.getQueuedBytes() > settings.bufferBytes() / 12;
@@ -290,31 +354,53 @@ public final class EmitterSession {
       // The outbox and the queue each get a third of the bound. Light traffic may fill the
       // outbox further, so that an old backlog alone drops nothing.
       long spareBytes = settings.bufferBytes() / 2 - outbox.getStoredBytes();
-      if (outbox.getStoredBytes() >= settings.bufferBytes() / 3
-          && buffer.getQueuedBytes() > spareBytes / LIGHT_BATCH_COUNT) {
+      if (isOutboxFull() && buffer.getQueuedBytes() > spareBytes / LIGHT_BATCH_COUNT) {
         buffer.discardEvents(Gap.Cause.BUFFER_FULL);
       }
       batcher.sealEvents(startMicros, closing);
       lastSealIssued = closing;
-      nextBatchMicros = now + BATCH_INTERVAL_MICROS - TICK_MICROS / 2;
-      if (now < overloadedUntilMicros) {
+      nextBatchMicros = now + getBatchIntervalMicros() - TICK_MICROS / 2;
+      if (now < overloadedUntilMicros && getBatchIntervalMicros() == BATCH_INTERVAL_MICROS) {
         // Otherwise a window's seal would queue behind up to 250 ms of the next window's events.
         nextBatchMicros =
             Math.min(nextBatchMicros, now + WINDOW_MICROS - clock.readMicros() % WINDOW_MICROS);
       }
-    } else if (outbox.getStoredBytes() < settings.bufferBytes() / 3) {
+    } else if (!isOutboxFull()) {
       batcher.encodeBacklog(startMicros);
     }
   }
 
   private void sendBatches() {
     long now = clock.readLocalMicros();
-    while (state == State.READY && now >= pausedUntilMicros) {
-      Bytes batch = outbox.takeNextBatch(now);
-      if (batch == null) {
-        return;
+    if (state != State.READY || now < pausedUntilMicros) {
+      return;
+    }
+    if (!flowControl.creditsRequired()) {
+      for (Bytes batch; (batch = outbox.takeNextBatch(now)) != null; ) {
+        transport.sendFrame(new Frame.BatchData(batch));
       }
+      return;
+    }
+    sendCreditedBatches(0);
+    if (awaitingCredit ? outbox.hasBacklogChanged() : outbox.hasUnsentBatch()) {
+      sendCreditRequest();
+    }
+  }
+
+  private void sendCreditedBatches(long creditBytes) {
+    long now = clock.readLocalMicros();
+    long remainingBytes = creditBytes;
+    for (Bytes batch; (batch = outbox.takeCreditedBatch(now, remainingBytes)) != null; ) {
+      remainingBytes -= batch.length();
       transport.sendFrame(new Frame.BatchData(batch));
     }
+  }
+
+  private void sendCreditRequest() {
+    if (!awaitingCredit) {
+      lastFrameMicros = clock.readLocalMicros();
+    }
+    awaitingCredit = outbox.hasUnsentBatch();
+    transport.sendFrame(outbox.createCreditRequest(creditCount, settings.bufferBytes() / 3));
   }
 }

@@ -24,8 +24,8 @@ public final class EventBuffer {
   /** The limit on one event's request, response and keys. */
   public static final int MAX_EVENT_BYTES = 3 << 20;
 
-  /** A longer event's gap would also cover windows in which the fleet was recording. */
-  private static final long MAX_SAMPLED_DURATION_MICROS = 1_000_000;
+  /** How long an event may run after {@link #canSkipEvent} without reaching a recorded window. */
+  private static final long MAX_SKIPPED_DURATION_MICROS = 1_000_000;
 
   private final EventQueue queue;
   private final MemoryBudget budget;
@@ -74,20 +74,28 @@ public final class EventBuffer {
 
   /** Counts an event that is sampled out, in place of building and emitting it. */
   public void skipEvent(EventKind kind, long startMicros, long endMicros) {
+    boolean hasAccesses = kind == EventKind.COMMAND;
+    // An event without accesses matters only to its own trace, whose windows include its start.
     gaps.addUnbuiltEvents(
         Gap.Cause.SAMPLED_OUT,
         startMicros,
-        endMicros,
+        hasAccesses ? endMicros : startMicros,
         kind.eventCount(),
-        kind == EventKind.COMMAND);
+        hasAccesses);
   }
 
   /** Whether an event with these times would not be sent. */
   public boolean isSampledOut(long startMicros, long endMicros) {
-    // A gap that reached into the next slice would make its first window incomplete.
-    return !sampling.keeps(startMicros)
-        && !sampling.keeps(endMicros)
-        && endMicros - startMicros <= MAX_SAMPLED_DURATION_MICROS;
+    // A gap that reached into a slice would make one of its windows incomplete.
+    return sampling.omitsInterval(startMicros, endMicros);
+  }
+
+  /**
+   * Whether an event that starts at {@code startMicros} need not be captured, and can end with
+   * {@link #skipEvent}. Costs one volatile read and one comparison while the fleet records.
+   */
+  public boolean canSkipEvent(long startMicros) {
+    return isSampledOut(startMicros, startMicros + MAX_SKIPPED_DURATION_MICROS);
   }
 
   private void dropEvent(Gap.Cause cause, DeferredEvent dropped) {
@@ -161,6 +169,10 @@ public final class EventBuffer {
 
   void setSampling(Frame.Sampling sampling) {
     this.sampling = sampling;
+  }
+
+  Frame.Sampling getSampling() {
+    return sampling;
   }
 
   GapRecorder getGaps() {

@@ -47,6 +47,7 @@ class EmitterSessionTest {
   private final List<String> connectedAddresses = new ArrayList<>();
   private final Deque<Frame> replies = new ArrayDeque<>();
   private long nowMicros = 1_800_000_000_000_000L;
+  private final List<Frame.CreditRequest> creditRequests = new ArrayList<>();
   private long collectorOffsetMicros;
   private Behavior behavior = Behavior.ACKNOWLEDGE;
   private final HybridClock clock = new HybridClock(() -> nowMicros);
@@ -598,6 +599,71 @@ class EmitterSessionTest {
   }
 
   @Test
+  void batchWaitsForItsCreditWhileEmptySealsNeedNone() {
+    advanceMillis(500);
+    session.handleFrame(new Frame.FlowControl(true, 250), nowMicros);
+    storedBatches.clear();
+    advanceMillis(1000);
+    assertThat(storedBatches).hasSize(4);
+    assertThat(creditRequests).isEmpty();
+
+    emitWrite("stock:1", 20_000);
+    advanceMillis(1000);
+    assertThat(session.getLedger().acknowledged()).isZero();
+    Frame.CreditRequest request = creditRequests.get(creditRequests.size() - 1);
+    assertThat(request.backlog().timelyBytes()).isEqualTo(request.requestedBytes());
+
+    session.handleFrame(new Frame.Credit(request.requestedBytes()), nowMicros);
+    advanceMillis(50);
+    assertThat(session.getLedger()).isEqualTo(new EmitterLedger(1, 1, 0, 0, 0, 0));
+    assertThat(creditRequests.get(creditRequests.size() - 1))
+        .extracting(Frame.CreditRequest::creditCount, Frame.CreditRequest::requestedBytes)
+        .containsExactly(1L, 0);
+  }
+
+  @Test
+  void waitForACreditFailsOverOnlyWithoutKeepalives() {
+    advanceMillis(500);
+    behavior = Behavior.IGNORE;
+    emitWrite("stock:1", 20_000);
+    for (int count = 0; count < 10; count++) {
+      session.handleFrame(new Frame.FlowControl(true, 250), nowMicros);
+      advanceMillis(1000);
+    }
+    advanceMillis(4900);
+    assertThat(connectedAddresses).hasSize(1);
+
+    behavior = Behavior.ACKNOWLEDGE;
+    advanceMillis(400);
+    assertThat(connectedAddresses).hasSize(2);
+    assertThat(session.getLedger().acknowledged()).isOne();
+  }
+
+  @Test
+  void collectorLengthensTheBatchIntervalUpToOneSecond() {
+    advanceMillis(500);
+    session.handleFrame(new Frame.FlowControl(false, 60_000), nowMicros);
+    storedBatches.clear();
+    advanceMillis(10_000);
+    assertThat(storedBatches).hasSize(10);
+  }
+
+  @Test
+  void eventThatOverlapsASliceIsNeitherSampledOutNorSkipped() {
+    advanceMillis(500);
+    session.handleFrame(new Frame.Sampling(0, 9_000_000, 4_000_000, 5_000_000), nowMicros);
+    EventBuffer buffer = session.getBuffer();
+
+    assertThat(buffer.isSampledOut(3_900_000, 3_999_999)).isTrue();
+    assertThat(buffer.isSampledOut(3_900_000, 4_000_000)).isFalse();
+    assertThat(buffer.isSampledOut(4_999_999, 5_100_000)).isFalse();
+    assertThat(buffer.isSampledOut(3_000_000, 6_000_000)).isFalse();
+    assertThat(buffer.canSkipEvent(2_900_000)).isTrue();
+    assertThat(buffer.canSkipEvent(3_100_000)).isFalse();
+    assertThat(buffer.canSkipEvent(5_000_000)).isTrue();
+  }
+
+  @Test
   void outageDropsOpenlyAndCurrentBatchesGoFirst() {
     advanceMillis(500);
     storedBatches.clear();
@@ -629,7 +695,13 @@ class EmitterSessionTest {
   @Test
   void samplingKeepsWholeSlicesAndRecordsTheOthersAsGaps() {
     advanceMillis(500);
-    Frame.Sampling sampling = new Frame.Sampling(Long.MAX_VALUE, 10_000_000, 2);
+    long startMicros = clock.readMicros();
+    Frame.Sampling sampling =
+        new Frame.Sampling(
+            startMicros + 5_000_000,
+            startMicros + 35_000_000,
+            startMicros + 10_000_000,
+            startMicros + 20_000_000);
     session.handleFrame(sampling, nowMicros);
     for (int count = 0; count < 40; count++) {
       emitWrite("stock:1", 10);
@@ -638,7 +710,7 @@ class EmitterSessionTest {
     assertThat(session.getLedger()).isEqualTo(new EmitterLedger(40, 20, 0, 20, 0, 0));
     assertThat(listGaps())
         .hasSize(20)
-        .noneMatch(gap -> sampling.keeps(gap.startMicros()) || sampling.keeps(gap.endMicros()));
+        .allMatch(gap -> sampling.omitsInterval(gap.startMicros(), gap.endMicros()));
   }
 
   @Test
@@ -796,6 +868,8 @@ class EmitterSessionTest {
           storedBatches.add(batch);
           replies.add(new Frame.Ack(batch.header().id().sequence()));
         }
+      } else if (frame instanceof Frame.CreditRequest request) {
+        creditRequests.add(request);
       } else {
         replies.add(new Frame.Welcome(List.of()));
       }

@@ -1,52 +1,36 @@
 package io.raceproof.collector.ingest;
 
 import io.raceproof.collector.log.BatchLog;
-import io.raceproof.collector.peer.PeerMessage;
 import io.raceproof.collector.peer.Peers;
 import io.raceproof.collector.platform.Scheduler;
 import io.raceproof.collector.replication.Replicator;
 import io.raceproof.collector.replication.StorageQueue;
-import io.raceproof.protocol.batch.BatchHeader;
-import io.raceproof.protocol.wire.Frame;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when batches are refused. Under contention the oldest batches that are not yet late go
- * first, because one starved emitter would make every window incomplete. Confined to the
- * collector's thread.
+ * Decides how many more bytes this collector can take, from its storage queue and from the lag of
+ * the shards. Confined to the collector's thread.
  */
 public final class Admission {
-  private static final long MAX_SHUFFLE_LAG_MICROS = 2_000_000;
-  private static final long OVERLOAD_HOLD_MICROS = 2_500_000;
+  /** Between these two lags, the usable share of the storage queue falls from 1 to 0. */
+  private static final long MIN_SHUFFLE_LAG_MICROS = 1_200_000;
+
+  private static final long MAX_SHUFFLE_LAG_MICROS = 2_400_000;
   private static final long MAX_TICK_MICROS = 150_000;
   private static final long MAX_THREAD_DELAY_MICROS = 1_000_000;
 
-  /**
-   * A batch this much newer than the most urgent refused one gets the smallest share of the queue.
-   */
-  private static final double MAX_LEAD_MICROS = 300_000;
-
-  private static final double MIN_ALLOWED_SHARE = 0.15;
-
-  /** How long after its retry delay a refused batch keeps its priority. */
-  private static final long PRIORITY_HOLD_MICROS = 150_000;
-
-  private static final long LATE_RANK_OFFSET = 1L << 60;
+  /** From this delay on, batches wait in sockets, where the storage queue does not count them. */
+  private static final long SATURATED_THREAD_DELAY_MICROS = 100_000;
 
   private final StorageQueue storage;
   private final Peers peers;
   private final BatchLog log;
   private final Replicator replicator;
   private final Scheduler scheduler;
-  private final SamplingPolicy sampling;
   private long lastTickMicros;
   private long lastTickDelayMicros;
   private long threadDelayMicros;
   private long shuffleLagMicros;
-  private long overloadedUntilMicros;
-  private long overloadedSinceMicros;
-  private long lowestRefusedRank;
-  private long priorityUntilMicros;
 
   public Admission(
       StorageQueue storage, Peers peers, BatchLog log, Replicator replicator, Scheduler scheduler) {
@@ -56,38 +40,27 @@ public final class Admission {
     this.replicator = replicator;
     this.scheduler = scheduler;
     this.lastTickMicros = scheduler.getMonotonicMicros();
-    this.sampling = new SamplingPolicy(peers, scheduler);
   }
 
-  /** Returns why a batch would be refused now, or null. */
+  /** Returns why a batch without a credit would be refused now, or null. */
   public @Nullable Refusal findRefusal() {
+    Refusal outage = findOutage();
+    return outage == null && getFreeBytes(1) <= 0 ? Refusal.OVERLOADED : outage;
+  }
+
+  /** Returns why this collector cannot store any batch, or null. */
+  @Nullable Refusal findOutage() {
     if (!peers.isActive(peers.getSelf().incarnation())) {
       return Refusal.INACTIVE;
     }
     if (!replicator.canStoreCopies()) {
       return Refusal.NO_PEER;
     }
-    if (log.isFull()) {
-      return Refusal.LOG_FULL;
-    }
-    return storage.isFull() || shuffleLagMicros > MAX_SHUFFLE_LAG_MICROS
-        ? Refusal.OVERLOADED
-        : null;
+    return log.isFull() ? Refusal.LOG_FULL : null;
   }
 
-  /** Returns why this batch is refused, or null. */
-  @Nullable Refusal findRefusal(BatchHeader header) {
-    if (storage.hasBatch(header.id())) {
-      return null;
-    }
-    Refusal refusal = findRefusal();
-    return refusal == null && storage.getUsedShare() > getAllowedShare(header)
-        ? Refusal.OVERLOADED
-        : refusal;
-  }
-
-  /** Updates the load and the sampling. Call it at every tick. */
-  public void updateLoad(long lagMicros) {
+  /** Call it at every tick. */
+  public void updateDelays(long lagMicros) {
     shuffleLagMicros = lagMicros;
     long now = scheduler.getMonotonicMicros();
     long tickDelayMicros =
@@ -98,19 +71,14 @@ public final class Admission {
     lastTickDelayMicros = Math.max(lastTickDelayMicros * 9 / 10, tickDelayMicros);
     lastTickMicros = now;
     storage.setThreadDelayMicros(threadDelayMicros);
-    sampling.updatePause(threadDelayMicros);
   }
 
-  public boolean isSampling() {
-    return sampling.isPaused();
-  }
-
-  public PeerMessage.Load getLoad(int connectionCount) {
-    return new PeerMessage.Load(
-        connectionCount,
-        log.estimateDelayMicros(),
-        scheduler.getMonotonicMicros() < overloadedUntilMicros || sampling.isMostTrafficOld(),
-        sampling.getRequestedUntilMicros());
+  /** Returns how much more fits into {@code share} of the queue. It may be negative. */
+  long getFreeBytes(double share) {
+    double lagShare =
+        (double) (MAX_SHUFFLE_LAG_MICROS - shuffleLagMicros)
+            / (MAX_SHUFFLE_LAG_MICROS - MIN_SHUFFLE_LAG_MICROS);
+    return storage.getFreeBytes(share * Math.max(0, Math.min(1, lagShare)));
   }
 
   /** Returns how long tasks have recently waited for the collector's thread. */
@@ -118,73 +86,16 @@ public final class Admission {
     return threadDelayMicros;
   }
 
-  Frame.Sampling getSampling() {
-    return sampling.getFrame();
+  boolean isThreadSaturated() {
+    return threadDelayMicros > SATURATED_THREAD_DELAY_MICROS;
   }
 
-  void removeEmitter(long emitterId) {
-    sampling.removeEmitter(emitterId);
+  /** Shuffle lag follows the slowest shard, so it limits every collector alike. */
+  boolean isLimitedByShards() {
+    return shuffleLagMicros > MIN_SHUFFLE_LAG_MICROS && storage.getFreeBytes(1) > 0;
   }
 
-  void observeBatch(BatchHeader header) {
-    sampling.observeBatch(header);
-  }
-
-  /**
-   * Records that a batch was refused for lack of capacity, and will return after {@code
-   * retryMicros}.
-   */
-  void recordOverload(BatchHeader header, long retryMicros) {
-    long now = scheduler.getMonotonicMicros();
-    if (getRank(header) <= getLowestRefusedRank()) {
-      lowestRefusedRank = getRank(header);
-      priorityUntilMicros = now + retryMicros + PRIORITY_HOLD_MICROS;
-    }
-
-    if (now >= overloadedUntilMicros) {
-      overloadedSinceMicros = now;
-    }
-    overloadedUntilMicros = now + OVERLOAD_HOLD_MICROS;
-  }
-
-  /**
-   * Whether this collector stays overloaded while most others are not. Shuffle lag does not count:
-   * it follows the slowest shard, so moving emitters only moves the overload.
-   */
-  boolean isOverloadedAlone() {
-    return (shuffleLagMicros <= MAX_SHUFFLE_LAG_MICROS || storage.isFull())
-        && scheduler.getMonotonicMicros() - overloadedSinceMicros > OVERLOAD_HOLD_MICROS
-        && !peers.isClusterOverloaded();
-  }
-
-  /** Returns up to which share of its capacity the queue accepts this batch. */
-  private double getAllowedShare(BatchHeader header) {
-    long leadMicros = getRank(header) - getLowestRefusedRank();
-    return leadMicros <= 0 ? 1 : Math.max(MIN_ALLOWED_SHARE, 1 - leadMicros / MAX_LEAD_MICROS);
-  }
-
-  /** Orders batches by their creation time in microseconds, with the late ones last. */
-  private long getRank(BatchHeader header) {
-    return header.createdMicros() + (sampling.isLate(header) ? LATE_RANK_OFFSET : 0);
-  }
-
-  private long getLowestRefusedRank() {
-    return scheduler.getMonotonicMicros() < priorityUntilMicros
-        ? lowestRefusedRank
-        : Long.MAX_VALUE;
-  }
-
-  /**
-   * Returns by how many connections {@code connectionCount} exceeds a fair share with some slack.
-   */
-  int countExcessConnections(int connectionCount) {
-    double mean =
-        peers
-            .streamProgress()
-            .mapToInt(progress -> progress.load().connectionCount())
-            .average()
-            .orElse(connectionCount);
-    boolean overloaded = scheduler.getMonotonicMicros() < overloadedUntilMicros;
-    return connectionCount - (int) (1.2 * Math.ceil(mean)) - (overloaded ? 0 : 8);
+  long estimateWriteDelayMicros() {
+    return log.estimateDelayMicros();
   }
 }

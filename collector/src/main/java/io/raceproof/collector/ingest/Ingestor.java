@@ -12,8 +12,8 @@ import io.raceproof.protocol.cluster.StoreUsage;
 import io.raceproof.protocol.codec.FormatException;
 import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.wire.Frame;
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,29 +39,34 @@ public final class Ingestor {
   /** After this silence an emitter may have been retired, so its next batch registers it again. */
   private static final long SILENCE_MICROS = 2_000_000;
 
+  /** How long a connection that is being moved may wait for its acknowledgements. */
+  private static final long CLOSE_TIMEOUT_MICROS = 2_000_000;
+
   private final Peers peers;
   private final Admission admission;
+  private final FlowController flow;
   private final StorageQueue storage;
   private final Scheduler scheduler;
   private final Consumer<EmitterRegistration> onRegistration;
-  private final Map<EmitterLink, EmitterRegistration> emitters = new LinkedHashMap<>();
-  private final Map<Long, Long> acknowledgedByEmitter = new HashMap<>();
+  private final Map<EmitterLink, EmitterConnection> connections = new LinkedHashMap<>();
   private final StoreUsageSampler storeUsages = new StoreUsageSampler();
   private Frame.Welcome welcome = new Frame.Welcome(List.of());
-  private Frame.Sampling announcedSampling = Frame.Sampling.NONE;
+  private long nextConnectionId;
   private long acknowledgedEventCount;
 
   public Ingestor(
       Peers peers,
       Admission admission,
+      FlowController flow,
       StorageQueue storage,
-      Scheduler scheduler,
       Consumer<EmitterRegistration> onRegistration) {
     this.peers = peers;
     this.admission = admission;
     this.storage = storage;
-    this.scheduler = scheduler;
+    this.flow = flow;
+    this.scheduler = peers.getClock();
     this.onRegistration = onRegistration;
+    flow.setConnections(connections.values());
   }
 
   /**
@@ -69,9 +74,15 @@ public final class Ingestor {
    * transport has checked a hello's token.
    */
   public void handleFrame(EmitterLink link, Frame frame) {
-    EmitterRegistration emitter = emitters.get(link);
-    if (frame instanceof Frame.BatchData data && emitter != null) {
-      handleBatch(link, emitter, Batch.decode(data.batch()));
+    EmitterConnection connection = connections.get(link);
+    if (frame instanceof Frame.BatchData data && connection != null) {
+      handleBatch(connection, Batch.decode(data.batch()));
+    } else if (frame instanceof Frame.CreditRequest request && connection != null) {
+      if (request.requestedBytes() > Batch.MAX_BYTES) {
+        throw new FormatException(
+            "requestedBytes " + request.requestedBytes() + " exceeds " + Batch.MAX_BYTES);
+      }
+      flow.handleRequest(connection, request);
     } else if (frame instanceof Frame.ClockProbe probe) {
       ClusterClock clock = peers.getClock();
       if (clock.isSynchronized()) {
@@ -81,22 +92,22 @@ public final class Ingestor {
       } else if (!peers.isSelfMember()) {
         closeLink(link);
       }
-    } else if (frame instanceof Frame.Hello hello && emitter == null) {
+    } else if (frame instanceof Frame.Hello hello && connection == null) {
       handleHello(link, hello);
     } else {
       throw new FormatException(
           "unexpected "
               + frame.getClass().getSimpleName()
               + " frame "
-              + (emitter == null ? "before" : "after")
+              + (connection == null ? "before" : "after")
               + " the hello");
     }
   }
 
   public void handleDisconnect(EmitterLink link) {
-    EmitterRegistration emitter = emitters.remove(link);
-    if (emitter != null) {
-      admission.removeEmitter(emitter.origin().emitterId());
+    EmitterConnection connection = connections.remove(link);
+    if (connection != null) {
+      flow.removeConnection(connection);
     }
   }
 
@@ -110,38 +121,41 @@ public final class Ingestor {
                 .filter(member -> peers.isActive(member.incarnation()))
                 .map(Member::dataAddress)
                 .toList());
-    emitters.keySet().forEach(link -> link.sendFrame(welcome));
+    connections.keySet().forEach(link -> link.sendFrame(welcome));
     if (!peers.isSelfMember()) {
-      List.copyOf(emitters.keySet()).forEach(this::closeLink);
-    }
-  }
-
-  public void announceSampling() {
-    if (!admission.getSampling().equals(announcedSampling)) {
-      announcedSampling = admission.getSampling();
-      emitters.keySet().forEach(link -> link.sendFrame(announcedSampling));
+      List.copyOf(connections.keySet()).forEach(this::closeLink);
     }
   }
 
   /**
-   * Closes a part of the excess connections, so that a new or restarted collector gets its share.
+   * Closes a part of the excess connections, so that a new or restarted collector gets its share,
+   * and an overloaded one no more than its share. Call it once per second.
    */
   public void rebalanceConnections() {
-    int excessCount = admission.countExcessConnections(emitters.size());
+    long now = scheduler.getMonotonicMicros();
+    List<EmitterConnection> excess = new ArrayList<>(flow.selectExcessConnections());
+    int excessCount = countExcessConnections();
     if (excessCount > 0) {
-      emitters.keySet().stream().limit(1 + excessCount / 8).toList().forEach(this::closeLink);
+      connections.values().stream().limit(1 + excessCount / 8).forEach(excess::add);
     }
+    for (EmitterConnection connection : excess) {
+      if (connection.closeDeadlineMicros == 0) {
+        connection.closeDeadlineMicros = now + CLOSE_TIMEOUT_MICROS;
+        flow.removeConnection(connection);
+      }
+    }
+    List.copyOf(connections.values()).forEach(this::closeIfDue);
   }
 
   /** Returns the acknowledged events that each connected emitter has last reported. */
   public Map<Long, Long> listAcknowledgedByEmitter() {
-    acknowledgedByEmitter
-        .keySet()
-        .retainAll(
-            emitters.values().stream()
-                .map(emitter -> emitter.origin().emitterId())
-                .collect(Collectors.toSet()));
-    return Map.copyOf(acknowledgedByEmitter);
+    return connections.values().stream()
+        .filter(connection -> connection.batchCreatedMicros != 0)
+        .collect(
+            Collectors.toMap(
+                connection -> connection.registration.origin().emitterId(),
+                connection -> connection.acknowledgedEventCount,
+                Math::max));
   }
 
   /** Returns the samples since the last call. */
@@ -150,11 +164,11 @@ public final class Ingestor {
   }
 
   public Collection<EmitterRegistration> listEmitters() {
-    return List.copyOf(emitters.values());
+    return connections.values().stream().map(connection -> connection.registration).toList();
   }
 
   public int getConnectionCount() {
-    return emitters.size();
+    return connections.size();
   }
 
   public long getAcknowledgedEventCount() {
@@ -174,19 +188,19 @@ public final class Ingestor {
                 : link.selectProbeHost(hello.probeHost()) + ":" + hello.probePort());
     // Windows must wait for the emitter even if no collector accepts its batches.
     onRegistration.accept(emitter);
-    Refusal refusal = admission.findRefusal();
-    if (refusal != null && refusal != Refusal.OVERLOADED) {
+    if (admission.findOutage() != null) {
       link.closeLink();
       return;
     }
-    emitters.put(link, emitter);
+    EmitterConnection connection =
+        new EmitterConnection(nextConnectionId++, link, emitter, hello.supportsCredits());
+    connections.put(link, connection);
+    flow.addConnection(connection);
     link.sendFrame(welcome);
-    if (admission.isSampling()) {
-      link.sendFrame(admission.getSampling());
-    }
   }
 
-  private void handleBatch(EmitterLink link, EmitterRegistration emitter, Batch batch) {
+  private void handleBatch(EmitterConnection connection, Batch batch) {
+    EmitterRegistration emitter = connection.registration;
     long emitterId = emitter.origin().emitterId();
     BatchHeader header = batch.header();
     long sequence = header.id().sequence();
@@ -194,26 +208,30 @@ public final class Ingestor {
       throw new FormatException(header.id() + " is not a batch of emitter " + emitterId);
     }
     EmitterRegistration current = emitter.withAliveMicros(header.createdMicros());
-    emitters.put(link, current);
+    connection.registration = current;
     if (current.aliveMicros() > emitter.aliveMicros() + SILENCE_MICROS) {
       onRegistration.accept(current);
     }
-    acknowledgedByEmitter.merge(emitterId, header.ledger().acknowledged(), Math::max);
-    admission.observeBatch(header);
-    Refusal refusal = admission.findRefusal(header);
-    if (refusal != null) {
-      refuseBatch(link, header, refusal);
+    connection.acknowledgedEventCount =
+        Math.max(connection.acknowledgedEventCount, header.ledger().acknowledged());
+    Refusal refusal = storage.hasBatch(header.id()) ? null : admission.findOutage();
+    if (!flow.admitBatch(connection, batch) || refusal != null) {
+      refuseBatch(connection.link, sequence, refusal == null ? Refusal.OVERLOADED : refusal);
       return;
     }
     storeUsages.observeBatch(batch);
+    connection.storingBatchCount++;
     storage.addBatch(
         batch,
         durable -> {
+          connection.storingBatchCount--;
           if (durable) {
             acknowledgedEventCount += header.eventCount();
-            link.sendFrame(new Frame.Ack(sequence));
+            connection.link.sendFrame(new Frame.Ack(sequence));
+            flow.recordStoredBatch(batch);
+            closeIfDue(connection);
           } else {
-            refuseBatch(link, header, Refusal.LOG_FULL);
+            refuseBatch(connection.link, sequence, Refusal.LOG_FULL);
           }
         });
   }
@@ -222,22 +240,39 @@ public final class Ingestor {
    * Also closes the connection, which makes the emitter fail over, unless no collector is better
    * off.
    */
-  private void refuseBatch(EmitterLink link, BatchHeader header, Refusal refusal) {
-    long sequence = header.id().sequence();
+  private void refuseBatch(EmitterLink link, long sequence, Refusal refusal) {
     int retryMillis =
         MIN_RETRY_MILLIS
             + Math.floorMod(
                 Hashing.combineHashes(sequence, scheduler.getMonotonicMicros()),
                 1
-                    + RETRY_MILLIS_PER_EMITTER * emitters.size()
+                    + RETRY_MILLIS_PER_EMITTER * connections.size()
                     + RETRY_THREAD_DELAY_FACTOR
                         * (int) TimeUnit.MICROSECONDS.toMillis(admission.getThreadDelayMicros()));
     link.sendFrame(new Frame.Refused(sequence, retryMillis, refusal.getDescription()));
-    if (refusal == Refusal.OVERLOADED) {
-      admission.recordOverload(header, TimeUnit.MILLISECONDS.toMicros(retryMillis));
-    }
-    if (refusal != Refusal.OVERLOADED || admission.isOverloadedAlone()) {
+    if (refusal != Refusal.OVERLOADED || flow.isOverloadedAlone()) {
       closeLink(link);
+    }
+  }
+
+  /** Returns by how many the connections exceed a fair share with some slack. */
+  private int countExcessConnections() {
+    double mean =
+        peers
+            .streamProgress()
+            .mapToInt(progress -> progress.load().connectionCount())
+            .average()
+            .orElse(connections.size());
+    return connections.size() - (int) (1.2 * Math.ceil(mean)) - (flow.isOverloaded() ? 0 : 8);
+  }
+
+  /** Waiting for the acknowledgements keeps the emitter from sending those batches again. */
+  private void closeIfDue(EmitterConnection connection) {
+    if (connection.closeDeadlineMicros != 0
+        && (connection.storingBatchCount == 0
+            || scheduler.getMonotonicMicros() >= connection.closeDeadlineMicros)
+        && connections.containsKey(connection.link)) {
+      closeLink(connection.link);
     }
   }
 

@@ -1,178 +1,139 @@
 package io.raceproof.collector.ingest;
 
 import io.raceproof.analysis.window.Windows;
-import io.raceproof.collector.CollectorSettings;
-import io.raceproof.collector.peer.Peers;
-import io.raceproof.collector.platform.Scheduler;
-import io.raceproof.protocol.batch.BatchHeader;
-import io.raceproof.protocol.batch.Gap;
+import io.raceproof.collector.peer.PeerMessage;
 import io.raceproof.protocol.wire.Frame;
-import java.util.HashMap;
-import java.util.Map;
 
 /**
- * Decides when the whole fleet pauses recording: when most collectors keep refusing batches and
- * emitters fall behind. Once their backlogs are stored or late, recording resumes everywhere at the
- * same second, for at least one slice. Confined to the collector's thread.
+ * Decides when the whole fleet records under overload. A slice lasts for as many windows as the
+ * collectors can store before the deadline, and the next starts when its backlog is nearly stored.
+ * The recorded share of time is therefore the capacity divided by the load. One collector decides,
+ * and all pass on the newest schedule. A disagreement costs complete windows, never a right answer.
+ * See journal/overload.md. Confined to the collector's thread.
  */
 final class SamplingPolicy {
-  private static final long LATE_MICROS = CollectorSettings.DEFAULT.getWindowDeadlineMicros();
-  private static final long MAX_LAG_MICROS = 5_000_000;
-  private static final long LAG_HOLD_MICROS = 2_500_000;
-  private static final long BACKLOG_MICROS = 1_000_000;
+  /** The backlog at which a slice ends, as a share of the window deadline. */
+  private static final double MAX_DRAIN_SHARE = 0.6;
 
-  /** Outlasts a pause, during which the thread is idle. */
-  private static final long SATURATION_HOLD_MICROS = 30_000_000;
+  /** The backlog at which a slice starts, so that the collectors are never idle. */
+  private static final long RESUME_DRAIN_MICROS = 1_500_000;
 
-  private static final long RECOVERY_MICROS = 8_000_000;
-  private static final long LEASE_MICROS = 1_300_000;
-  private static final long SLICE_MICROS = 10_000_000;
+  /** A shorter congestion says too little about the capacity. */
+  private static final long MIN_CONGESTED_MICROS = 400_000;
 
-  /** One slice of this many is recorded even if the overload never ends. */
-  private static final int MAX_PERIOD = 16;
+  /** How long before it takes effect a decision is made, so that every emitter has it by then. */
+  private static final long LEAD_MICROS = 1_000_000;
 
-  private final Peers peers;
-  private final Scheduler scheduler;
+  /** A pause ends by itself this long after the last decision. */
+  private static final long LEASE_MICROS = 5_000_000;
 
-  /** The emitters whose latest timely batch had waited, and when that observation expires. */
-  private final Map<Long, Long> backlogExpiryByEmitter = new HashMap<>();
+  /** How long after a slice's end the reports include its backlog. */
+  private static final long REPORT_DELAY_MICROS = 600_000;
 
-  /** A slice that starts while one of these is full would have no complete window. */
-  private final Map<Long, EmitterBuffer> overflowedBuffers = new HashMap<>();
+  /** A longer slice gets its end while it runs, from the backlog that it really causes. */
+  private static final long MAX_FIXED_SLICE_MICROS = 3_000_000;
 
-  private long recoveringUntilMicros;
-  private long laggingUntilMicros;
+  /** A schedule that reaches further ahead dates from before the cluster time went back. */
+  private static final long MAX_SCHEDULE_MICROS = 30_000_000;
 
-  private long oldTrafficUntilMicros;
-  private long saturatedUntilMicros;
-  private long lastNormalLoadMicros;
-  private long requestedUntilMicros;
-  private Frame.Sampling frame = Frame.Sampling.NONE;
+  /** Emitters of earlier releases also drop the events that are running when a pause starts. */
+  private static final long SLICE_RETENTION_MICROS = 250_000;
 
-  /** The events of the current slice that have arrived since the last tick, and their total age. */
-  private long arrivedEventCount;
+  private final double maxDrainMicros;
+  private PeerMessage.SamplingSchedule schedule = PeerMessage.SamplingSchedule.NONE;
 
-  private double totalAgeMicros;
-
-  SamplingPolicy(Peers peers, Scheduler scheduler) {
-    this.peers = peers;
-    this.scheduler = scheduler;
+  SamplingPolicy(long windowDeadlineMicros) {
+    maxDrainMicros = MAX_DRAIN_SHARE * windowDeadlineMicros;
   }
 
-  /** Learns how far behind its emitter is from a batch that has just arrived. */
-  void observeBatch(BatchHeader header) {
-    long now = scheduler.getMonotonicMicros();
-    long ageMicros =
-        header.eventCount() == 0 ? 0 : scheduler.getWallMicros() - header.createdMicros();
-    long emitterId = header.id().emitterId();
-    boolean overflowed =
-        !header.gaps().isEmpty()
-            && header.gaps().stream().anyMatch(gap -> gap.cause() == Gap.Cause.BUFFER_FULL);
-    if (overflowed && !isLate(header)) {
-      overflowedBuffers.put(emitterId, new EmitterBuffer(header));
-    }
-    EmitterBuffer buffer = overflowedBuffers.get(emitterId);
-    if (buffer != null) {
-      buffer.observeBatch(header);
-    }
-    if ((buffer != null && buffer.isFull()) || (ageMicros > BACKLOG_MICROS && !isLate(header))) {
-      backlogExpiryByEmitter.put(emitterId, now + MAX_LAG_MICROS);
-    } else if (ageMicros <= BACKLOG_MICROS) {
-      backlogExpiryByEmitter.remove(emitterId);
-    }
-
-    // Emitters send late batches only when nothing else waits, so those show no lack of capacity.
-    if (scheduler.getWallMicros() - header.createdMicros() >= LATE_MICROS + MAX_LAG_MICROS) {
-      return;
-    }
-    if (ageMicros > MAX_LAG_MICROS || overflowed) {
-      laggingUntilMicros = now + LAG_HOLD_MICROS;
-    }
-    if (header.createdMicros() > frame.untilMicros()) {
-      arrivedEventCount += header.eventCount();
-      totalAgeMicros += (double) ageMicros * header.eventCount();
+  void mergeSchedule(PeerMessage.SamplingSchedule other) {
+    if (other.version() > schedule.version()) {
+      schedule = other;
     }
   }
 
-  void removeEmitter(long emitterId) {
-    overflowedBuffers.remove(emitterId);
-    backlogExpiryByEmitter.remove(emitterId);
-  }
-
-  /** Whether the batch is past the deadline by which emitters order their backlogs. */
-  boolean isLate(BatchHeader header) {
-    return scheduler.getWallMicros() - header.createdMicros() >= LATE_MICROS;
-  }
-
-  /** Starts, extends or ends a pause. Call it at every tick. */
-  void updatePause(long threadDelayMicros) {
-    boolean clusterOverloaded = peers.isClusterOverloaded();
-    long now = scheduler.getMonotonicMicros();
-    long wallMicros = scheduler.getWallMicros();
-    long leaseEndMicros = Windows.getStart(wallMicros + LEASE_MICROS + 3 * threadDelayMicros);
-    if (!clusterOverloaded) {
-      lastNormalLoadMicros = now;
+  /** Starts, extends or ends a pause. The coordinator calls it at every tick. */
+  void updateSchedule(ClusterLoad load, long nowMicros, long threadDelayMicros) {
+    Frame.Sampling current = schedule.sampling();
+    long leadMicros = LEAD_MICROS + 2 * threadDelayMicros;
+    Frame.Sampling next;
+    if (current.untilMicros() > nowMicros + MAX_SCHEDULE_MICROS) {
+      next = Frame.Sampling.NONE;
+    } else if (nowMicros >= current.untilMicros()) {
+      next = planPause(load, nowMicros, leadMicros);
+    } else if (nowMicros >= current.sliceEndMicros() + REPORT_DELAY_MICROS) {
+      next = planSlice(load, nowMicros, leadMicros);
+    } else {
+      next = current;
     }
-
-    // The backlog of a failover usually clears by itself, and a pause would lose races for good.
-    if (peers.isReplaying()) {
-      recoveringUntilMicros = now + RECOVERY_MICROS;
-    }
-
-    long sliceMicros = wallMicros - frame.untilMicros();
-    boolean starts =
-        sliceMicros >= SLICE_MICROS
-            && now - lastNormalLoadMicros
-                > (now < recoveringUntilMicros ? LATE_MICROS : MAX_LAG_MICROS)
-            && now < laggingUntilMicros;
-    if (threadDelayMicros > 0) {
-      saturatedUntilMicros = now + SATURATION_HOLD_MICROS;
-    }
-    // With an idle thread, the delay lies in the emitters' own links, and a pause would not help.
-    if (now < saturatedUntilMicros
-        && totalAgeMicros > (double) MAX_LAG_MICROS * arrivedEventCount) {
-      oldTrafficUntilMicros = now + BACKLOG_MICROS;
-    }
-    arrivedEventCount = 0;
-    totalAgeMicros = 0;
-    backlogExpiryByEmitter.values().removeIf(expiryMicros -> expiryMicros <= now);
-    if (starts || (isPaused() && !backlogExpiryByEmitter.isEmpty())) {
-      requestedUntilMicros = leaseEndMicros;
-    }
-    requestedUntilMicros =
-        requestedUntilMicros > wallMicros ? Math.min(requestedUntilMicros, leaseEndMicros) : 0;
-
-    long untilMicros =
-        Math.min(
-            leaseEndMicros,
-            peers
-                .streamProgress()
-                .mapToLong(progress -> progress.load().samplingUntilMicros())
-                .max()
-                .orElse(0));
-    if (untilMicros > wallMicros) {
-      frame = new Frame.Sampling(untilMicros, SLICE_MICROS, MAX_PERIOD);
+    if (!next.equals(current)) {
+      schedule = new PeerMessage.SamplingSchedule(schedule.version() + 1, next);
     }
   }
 
-  /**
-   * Whether the mean age of arriving events is high. A saturated CPU causes that without refusals,
-   * because batches wait in sockets.
-   */
-  boolean isMostTrafficOld() {
-    return scheduler.getMonotonicMicros() < oldTrafficUntilMicros;
+  PeerMessage.SamplingSchedule getSchedule() {
+    return schedule;
   }
 
-  boolean isPaused() {
-    return scheduler.getWallMicros() < frame.untilMicros();
+  /** Returns the schedule as emitters need it at {@code nowMicros}. */
+  Frame.Sampling getFrame(long nowMicros) {
+    Frame.Sampling sampling = schedule.sampling();
+    return sampling.hasSlice() && nowMicros >= sampling.sliceEndMicros() + SLICE_RETENTION_MICROS
+        ? new Frame.Sampling(sampling.sliceEndMicros(), sampling.untilMicros(), 0, 0)
+        : sampling;
   }
 
-  /** Returns until when this collector asks the fleet to pause, or 0. */
-  long getRequestedUntilMicros() {
-    return requestedUntilMicros;
+  /** Whether a pause is running or scheduled. */
+  boolean isActive(long nowMicros) {
+    return nowMicros < schedule.sampling().untilMicros();
   }
 
-  Frame.Sampling getFrame() {
-    return frame;
+  private Frame.Sampling planPause(ClusterLoad load, long nowMicros, long leadMicros) {
+    if (load.getCongestedMicros() < MIN_CONGESTED_MICROS || load.getDrainMicros() == 0) {
+      return schedule.sampling();
+    }
+    long limitMicros = nowMicros + computeRecordableMicros(load, load.getDrainMicros());
+    if (Windows.getStart(limitMicros) > nowMicros + leadMicros) {
+      return schedule.sampling();
+    }
+    long endMicros = Math.max(nowMicros, Windows.getStart(limitMicros));
+    long startMicros = Windows.getStart(nowMicros) - Windows.LENGTH_MICROS;
+    return new Frame.Sampling(startMicros, getLeaseEnd(endMicros), startMicros, endMicros);
+  }
+
+  private Frame.Sampling planSlice(ClusterLoad load, long nowMicros, long leadMicros) {
+    Frame.Sampling paused = getFrame(nowMicros);
+    long startMicros = Windows.getStart(nowMicros + leadMicros) + Windows.LENGTH_MICROS;
+    double remainingMicros =
+        load.getDrainMicros()
+            + (load.getLoadFactor() > 1 ? load.getBlockingMicros() : 0)
+            - (startMicros - nowMicros);
+    if (remainingMicros > RESUME_DRAIN_MICROS) {
+      return new Frame.Sampling(paused.fromMicros(), getLeaseEnd(nowMicros), 0, 0);
+    }
+    long lengthMicros =
+        Math.max(
+            Windows.LENGTH_MICROS,
+            Windows.getStart(computeRecordableMicros(load, Math.max(0, remainingMicros))));
+    long endMicros = startMicros + lengthMicros;
+    return lengthMicros > MAX_FIXED_SLICE_MICROS
+        ? new Frame.Sampling(paused.fromMicros(), startMicros, startMicros, startMicros)
+        : new Frame.Sampling(paused.fromMicros(), getLeaseEnd(endMicros), startMicros, endMicros);
+  }
+
+  /** Returns how long the fleet can record until a backlog of {@code drainMicros} is too large. */
+  private long computeRecordableMicros(ClusterLoad load, double drainMicros) {
+    double spareMicros = maxDrainMicros - drainMicros;
+    double growth = load.getLoadFactor() - 1;
+    if (spareMicros <= 0) {
+      return 0;
+    }
+    return spareMicros >= growth * MAX_SCHEDULE_MICROS
+        ? MAX_SCHEDULE_MICROS
+        : (long) (spareMicros / growth);
+  }
+
+  private static long getLeaseEnd(long micros) {
+    return Windows.getStart(micros + LEASE_MICROS);
   }
 }

@@ -6,6 +6,7 @@ import io.raceproof.collector.CollectorSettings;
 import io.raceproof.collector.candidate.CandidatePipeline;
 import io.raceproof.collector.example.ExampleService;
 import io.raceproof.collector.ingest.Admission;
+import io.raceproof.collector.ingest.FlowController;
 import io.raceproof.collector.ingest.Ingestor;
 import io.raceproof.collector.ingest.Refusal;
 import io.raceproof.collector.log.BatchLog;
@@ -68,6 +69,7 @@ public final class CollectorNode {
   private final LogScrubber scrubber;
   private final StorageQueue storage;
   private final Admission admission;
+  private final FlowController flow;
   private final Ingestor ingestor;
   private final ShardHost shards;
   private final LateAccesses lateAccesses;
@@ -85,6 +87,9 @@ public final class CollectorNode {
 
   /** When this process first saw the end of a replay. */
   private long recoveredMicros = Long.MAX_VALUE;
+
+  /** Whether no replay has ended since this collector joined the map. */
+  private boolean rebuilding;
 
   private volatile boolean ready;
   private volatile boolean diskHung;
@@ -139,7 +144,8 @@ public final class CollectorNode {
     missingBatches = new MissingBatchTracker(peers, settings, controller::requestRebuild);
     storage = new StorageQueue(replicator::storeBatch, scheduler, settings.getQueueBytes());
     admission = new Admission(storage, peers, log, replicator, scheduler);
-    ingestor = new Ingestor(peers, admission, storage, scheduler, controller::registerEmitter);
+    flow = new FlowController(admission, storage, peers, settings);
+    ingestor = new Ingestor(peers, admission, flow, storage, controller::registerEmitter);
     controller.setConnectedEmitters(ingestor::listEmitters);
   }
 
@@ -211,6 +217,7 @@ public final class CollectorNode {
   private void dispatchMessage(Member sender, PeerMessage message) {
     if (message instanceof PeerMessage.Progress progress) {
       peers.getMonitor().recordProgress(sender, progress);
+      flow.recordLoad(sender, progress.load());
     }
 
     if (message instanceof PeerMessage.CopyRequest request) {
@@ -263,8 +270,10 @@ public final class CollectorNode {
     if (map.epoch() <= peers.getEpoch()) {
       return;
     }
+    boolean wasMember = peers.isSelfMember();
     router.setMap(map);
     peers.setMap(map);
+    rebuilding = peers.isSelfMember() && (rebuilding || !wasMember);
     publishedMap = map;
     formerWatermark.startEpoch(map.epoch(), peers.isSelfMember(), scheduler.getWallMicros());
     probation.startEpoch();
@@ -282,12 +291,13 @@ public final class CollectorNode {
   private void runTick() {
     scheduler.correctOffset(peers.isSelfMember() ? peers.getMap().collectors().size() : 0);
     peers.getMonitor().judgePeers();
+    rebuilding &= peers.isReplaying();
     probation.sendProbes(log.getWrittenBytes());
     if (!mustLeaveMap()) {
       controller.sendHeartbeatIfDue();
     }
     replicator.advanceCopies();
-    scrubber.advanceScrub(peers.isAnyCollectorBusy());
+    scrubber.advanceScrub(peers.isAnyCollectorShortOfCapacity());
     corruptRecordCount = log.getCorruptRecordCount();
     diskHung =
         Math.max(log.measureWaitMicros(), scrubber.measureReadMicros()) > MAX_DISK_WAIT_MICROS;
@@ -301,8 +311,8 @@ public final class CollectorNode {
       undrainedMicros = scheduler.getMonotonicMicros();
     }
     shuffler.sendRounds();
-    admission.updateLoad(shuffler.measureLagMicros());
-    ingestor.announceSampling();
+    admission.updateDelays(shuffler.measureLagMicros());
+    flow.updateFlow();
     if (peers.isSelfMember()) {
       advanceAnalysis();
       broadcastProgress();
@@ -345,7 +355,7 @@ public final class CollectorNode {
   private void broadcastProgress() {
     long processedMicros = shuffler.getProcessedMicros();
     long replayedMicros = shuffler.getReplayedMicros();
-    long sealedMicros = owner.getSealedMicros();
+    long sealedMicros = Math.min(owner.getSealedMicros(), flow.computeSealLimitMicros());
     formerWatermark.recordSeal(sealedMicros);
     long neededMicros =
         Math.min(
@@ -358,7 +368,7 @@ public final class CollectorNode {
     }
 
     boolean repairing = replicator.isRepairing();
-    PeerMessage.Load load = admission.getLoad(ingestor.getConnectionCount());
+    PeerMessage.Load load = flow.getLoad();
     for (Member member : peers.getMap().collectors()) {
       peers.sendMessage(
           member,
@@ -417,7 +427,9 @@ public final class CollectorNode {
     return new CollectorHealth(
         settings.copyCount() > 1 ? peers.getMonitor().getSlowPeerDelayMillis() : Map.of(),
         probation.getPassedMillis(),
-        candidates.getOfferBacklog());
+        candidates.getOfferBacklog(),
+        rebuilding,
+        flow.isSaturated());
   }
 
   private CollectorStatus getStatus() {
@@ -432,7 +444,7 @@ public final class CollectorNode {
                     - Math.min(shuffler.getProcessedMicros(), shuffler.getReplayedMicros())),
             log.getStoredBytes(),
             log.getWrittenBytes(),
-            admission.isSampling(),
+            flow.isSampling(),
             refusal == null ? "" : refusal.getDescription(),
             replicator.countSameZoneBatches());
     long recentMicros = scheduler.getWallMicros() - settings.getRetentionMicros() / 2;

@@ -9,6 +9,8 @@ import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.codec.FormatException;
 import io.raceproof.protocol.event.EventCodec;
 import io.raceproof.protocol.json.Json;
+import io.raceproof.protocol.wire.Frame;
+import io.raceproof.protocol.wire.FrameCodec;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -190,29 +192,68 @@ public final class PeerCodec {
     writer.writeVarLong(load.connectionCount());
     writer.writeVarLong(load.writeDelayMicros());
     writer.writeBoolean(load.overloaded());
-    writer.writeVarLong(load.samplingUntilMicros());
+    // Earlier releases pause until this time, and ignore the fields after the clock reading.
+    Frame.Sampling sampling = load.schedule().sampling();
+    writer.writeVarLong(sampling.hasSlice() ? sampling.sliceStartMicros() : sampling.untilMicros());
     PeerMessage.ClockReading clock = progress.clock();
     writer.writeLong(clock.offsetMicros());
     writer.writeLong(clock.systemOffsetMicros());
 
     writer.writeLong(clock.transitMicros());
     writer.writeLong(clock.sentMicros());
+    PeerMessage.Traffic traffic = load.traffic();
+    if (traffic != null) {
+      writer.writeBoolean(traffic.congested());
+      writer.writeVarLong(traffic.backlogBytes());
+      writer.writeVarLong(traffic.blockingBytes());
+      writer.writeVarLong(traffic.offeredBytesPerSecond());
+      writer.writeVarLong(traffic.storedBytesPerSecond());
+      writer.writeVarLong(load.schedule().version());
+      FrameCodec.writeSampling(writer, sampling);
+    }
   }
 
   private static PeerMessage.Progress readProgress(ByteReader reader) {
-    return new PeerMessage.Progress(
-        reader.readVarLong(),
-        reader.readLong(),
-        reader.readLong(),
-        reader.readLong(),
-        reader.readLong(),
-        reader.readLong(),
-        reader.readLong(),
-        reader.readLong(),
-        reader.readBoolean(),
-        new PeerMessage.Load(
-            reader.readVarInt(), reader.readVarLong(), reader.readBoolean(), reader.readVarLong()),
+    long epoch = reader.readVarLong();
+    long processedMicros = reader.readLong();
+    long replayedMicros = reader.readLong();
+    long sealedMicros = reader.readLong();
+    long neededMicros = reader.readLong();
+    long deletedThroughMicros = reader.readLong();
+    long formerWatermarkMicros = reader.readLong();
+    long echoMicros = reader.readLong();
+    boolean repairing = reader.readBoolean();
+    int connectionCount = reader.readVarInt();
+    long writeDelayMicros = reader.readVarLong();
+    boolean overloaded = reader.readBoolean();
+    reader.readVarLong();
+    PeerMessage.ClockReading clock =
         new PeerMessage.ClockReading(
-            reader.readLong(), reader.readLong(), reader.readLong(), reader.readLong()));
+            reader.readLong(), reader.readLong(), reader.readLong(), reader.readLong());
+    PeerMessage.Traffic traffic = null;
+    PeerMessage.SamplingSchedule schedule = PeerMessage.SamplingSchedule.NONE;
+    if (reader.remaining() > 0) {
+      traffic =
+          new PeerMessage.Traffic(
+              reader.readBoolean(),
+              reader.readVarLong(),
+              reader.readVarLong(),
+              reader.readVarLong(),
+              reader.readVarLong());
+      schedule =
+          new PeerMessage.SamplingSchedule(reader.readVarLong(), FrameCodec.readSampling(reader));
+    }
+    return new PeerMessage.Progress(
+        epoch,
+        processedMicros,
+        replayedMicros,
+        sealedMicros,
+        neededMicros,
+        deletedThroughMicros,
+        formerWatermarkMicros,
+        echoMicros,
+        repairing,
+        new PeerMessage.Load(connectionCount, writeDelayMicros, overloaded, traffic, schedule),
+        clock);
   }
 }

@@ -6,7 +6,9 @@ import io.raceproof.protocol.batch.BatchId;
 import io.raceproof.protocol.cluster.ClusterMap;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.wire.Frame;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A message between collectors. Handling any of them twice is harmless. */
 public sealed interface PeerMessage {
@@ -91,12 +93,37 @@ public sealed interface PeerMessage {
   /**
    * The load on one collector.
    *
-   * @param overloaded whether it has just refused a batch for lack of capacity, or most events
-   *     reach it seconds late
-   * @param samplingUntilMicros until when it asks the fleet to sample; 0 if it does not
+   * @param overloaded whether a timely batch has just waited for a credit or was refused
+   * @param traffic null from an earlier release
    */
   record Load(
-      int connectionCount, long writeDelayMicros, boolean overloaded, long samplingUntilMicros) {}
+      int connectionCount,
+      long writeDelayMicros,
+      boolean overloaded,
+      @Nullable Traffic traffic,
+      SamplingSchedule schedule) {}
+
+  /**
+   * The traffic of one collector's emitters, without the bytes that an empty batch has too.
+   *
+   * @param congested whether batches wait for lack of capacity
+   * @param backlogBytes the timely batches that are not yet stored
+   * @param blockingBytes the late batches that leave their emitters no room to record a slice
+   * @param offeredBytesPerSecond what the emitters would send without sampling
+   */
+  record Traffic(
+      boolean congested,
+      long backlogBytes,
+      long blockingBytes,
+      long offeredBytesPerSecond,
+      long storedBytesPerSecond) {
+    public static final Traffic NONE = new Traffic(false, 0, 0, 0, 0);
+  }
+
+  /** The fleet's sampling. The highest {@code version} applies. */
+  record SamplingSchedule(long version, Frame.Sampling sampling) {
+    public static final SamplingSchedule NONE = new SamplingSchedule(0, Frame.Sampling.NONE);
+  }
 
   /**
    * The sender's {@link ClusterClock}.

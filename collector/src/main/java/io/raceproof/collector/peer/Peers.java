@@ -148,12 +148,16 @@ public final class Peers {
   /** Whether some collector is slow with new batches, so that replays and repairs should yield. */
   public boolean isAnyCollectorBusy() {
     long overdueMicros = clock.getWallMicros() - MAX_IDLE_LAG_MICROS;
+    return isAnyCollectorShortOfCapacity()
+        || streamProgress().anyMatch(progress -> progress.processedMicros() < overdueMicros);
+  }
+
+  /** Whether some collector's emitters or appends wait. A takeover's old batches do not count. */
+  public boolean isAnyCollectorShortOfCapacity() {
     return streamProgress()
+        .map(PeerMessage.Progress::load)
         .anyMatch(
-            progress ->
-                progress.load().overloaded()
-                    || progress.load().writeDelayMicros() > MAX_IDLE_WRITE_DELAY_MICROS
-                    || progress.processedMicros() < overdueMicros);
+            load -> load.overloaded() || load.writeDelayMicros() > MAX_IDLE_WRITE_DELAY_MICROS);
   }
 
   /** Whether at least half of the collectors lack capacity. */

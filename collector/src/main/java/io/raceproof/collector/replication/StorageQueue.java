@@ -103,15 +103,22 @@ public final class StorageQueue {
     return entries.isEmpty();
   }
 
-  public double getUsedShare() {
-    return (double) queuedBytes / getCapacityBytes();
+  public long getQueuedBytes() {
+    return queuedBytes;
   }
 
-  public boolean isFull() {
-    return queuedBytes > getCapacityBytes()
-        || (queuedBytes > NEGLIGIBLE_BYTES
+  /** Whether a batch that the emitter sent before it needed credits can still be held. */
+  public boolean hasMemory() {
+    return queuedBytes <= 2 * maxBytes;
+  }
+
+  /** Returns how much more fits into {@code share} of the capacity, or 0 while it is stalled. */
+  public long getFreeBytes(double share) {
+    boolean stalled =
+        queuedBytes > NEGLIGIBLE_BYTES
             && scheduler.getMonotonicMicros() - entries.values().iterator().next().queuedMicros
-                > MAX_DELAY_MICROS + threadWaitMicros);
+                > MAX_DELAY_MICROS + threadWaitMicros;
+    return stalled ? 0 : (long) (share * getCapacityBytes()) - queuedBytes;
   }
 
   private long getCapacityBytes() {

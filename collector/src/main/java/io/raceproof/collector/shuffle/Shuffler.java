@@ -24,7 +24,7 @@ public final class Shuffler {
   /** A round waits for the slowest collector, so the replay is bound by latency with fewer. */
   private static final int REPLAY_ROUND_COUNT = 12;
 
-  /** How long a replay lets the new batches catch up first. */
+  /** How long a replay lets the new batches catch up first, unless those wait for credits. */
   private static final long MAX_YIELD_MICROS = 2_000_000;
 
   private final BatchLog log;
@@ -113,8 +113,9 @@ public final class Shuffler {
       replayIdleMicros = now;
     }
     boolean yields =
-        now - replayIdleMicros < MAX_YIELD_MICROS
-            && (!peers.isEveryCollector(progress -> true) || peers.isAnyCollectorBusy());
+        peers.isClusterOverloaded()
+            || (now - replayIdleMicros < MAX_YIELD_MICROS
+                && (!peers.isEveryCollector(progress -> true) || peers.isAnyCollectorBusy()));
     replay.setMaxRoundCount(yields ? 1 : REPLAY_ROUND_COUNT);
     replay.sendRounds();
   }

@@ -45,7 +45,18 @@ final class History {
   }
 
   long countAcknowledgedBytes(long afterMicros) {
+    return countAcknowledgedBytes(afterMicros, Long.MAX_VALUE);
+  }
+
+  /** Counts only the batches that were acknowledged within the window deadline. */
+  long countTimelyBytes(long afterMicros) {
+    return countAcknowledgedBytes(afterMicros, SimulatedCluster.SETTINGS.getWindowDeadlineMicros());
+  }
+
+  private long countAcknowledgedBytes(long afterMicros, long maxAgeMicros) {
     return batches.values().stream()
+        .filter(
+            sent -> sent.acknowledgedMicros - sent.batch.header().createdMicros() < maxAgeMicros)
         .filter(sent -> sent.isAcknowledged() && sent.acknowledgedMicros > afterMicros)
         .mapToLong(sent -> sent.batch.bytes().length())
         .sum();

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.witness.Candidate;
-import io.raceproof.testsupport.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -13,10 +12,11 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A minute of more traffic than the collectors can store. The system property {@code
- * simulation.overloadSeedCount} adds seeds.
+ * simulation.overloadSeedCount} sets the number of seeds.
  */
 class OverloadTest {
 
@@ -34,7 +34,7 @@ class OverloadTest {
       long minThroughputPercent) {}
 
   static Stream<Overload> listOverloads() {
-    return LongStream.rangeClosed(1, Long.getLong("simulation.overloadSeedCount", 1))
+    return LongStream.rangeClosed(1, Long.getLong("simulation.overloadSeedCount", 8))
         .boxed()
         .flatMap(OverloadTest::streamOverloads);
   }
@@ -46,16 +46,6 @@ class OverloadTest {
         new Overload(seed, Bottleneck.DISK, 1 << 20, 10, 80),
         new Overload(seed, Bottleneck.DISK, 1 << 20, 6, 80),
         new Overload(seed, Bottleneck.DISK, 1 << 20, 2, 80));
-  }
-
-  /** Ends at the first case that fails. */
-  @Test
-  @KnownBug("P9")
-  void samplesWholeSlicesAndThenRecoversOnOtherSeeds() {
-    LongStream.rangeClosed(2, 8)
-        .boxed()
-        .flatMap(OverloadTest::streamOverloads)
-        .forEach(this::samplesWholeSlicesAndThenRecovers);
   }
 
   @ParameterizedTest
@@ -88,7 +78,7 @@ class OverloadTest {
         .isGreaterThan(capacity * overload.minThroughputPercent() / 100);
     assertThat(cluster.emitters)
         .map(emitter -> emitter.session.getLedger())
-        .anyMatch(ledger -> ledger.refused() > 0 || bottleneck == Bottleneck.CPU)
+        .allMatch(ledger -> ledger.refused() == 0)
         .allMatch(ledger -> ledger.sampledOut() > 0);
 
     assertThat(cluster.history.candidates)
@@ -104,6 +94,139 @@ class OverloadTest {
         .isNotEmpty()
         .flatMap(Candidate::missingEvidence)
         .isEmpty();
+    assertThat(simulation.finishHistory().violations).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void tenfoldLoadKeepsTimelyGoodputAndEndsWithin15Seconds(long seed) {
+    Simulation simulation = new Simulation(seed, Mutation.NONE);
+    SimulatedCluster cluster = simulation.cluster;
+    long startMicros = cluster.queue.getNowMicros();
+    int capacity = limitDisks(cluster);
+
+    simulation.startRaces();
+    emitForAMinute(simulation, 10 * capacity, /* frequentRace= */ true);
+
+    assertThat(cluster.history.countTimelyBytes(startMicros) / 60)
+        .isGreaterThan(capacity * 8L / 10);
+    assertThat(listCompleteSeconds(cluster, startMicros)).hasSizeGreaterThanOrEqualTo(3);
+    assertNormalServiceAfter(simulation, 15 * SECOND);
+  }
+
+  /** Such emitters get refusals, and know only the end of the current pause. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4})
+  void emittersOfThePreviousReleaseSampleWithTheOthers(int previousCount) {
+    Simulation simulation = new Simulation(1, Mutation.NONE);
+    SimulatedCluster cluster = simulation.cluster;
+    cluster.emitters.subList(0, previousCount).forEach(SimulatedEmitter::usePreviousProtocol);
+    cluster.queue.runFor(2 * SECOND);
+    long startMicros = cluster.queue.getNowMicros();
+    int capacity = limitDisks(cluster);
+
+    simulation.startRaces();
+    emitForAMinute(simulation, 4 * capacity, /* frequentRace= */ true);
+
+    assertThat(cluster.history.countTimelyBytes(startMicros) / 60)
+        .isGreaterThan(capacity * 7L / 10);
+    assertThat(cluster.emitters)
+        .map(emitter -> emitter.session.getLedger().refused() > 0)
+        .containsExactly(true, true, previousCount > 2, previousCount > 2);
+    assertThat(listCompleteSeconds(cluster, startMicros)).anyMatch(second -> second > 15);
+    assertNormalServiceAfter(simulation, 15 * SECOND);
+  }
+
+  @Test
+  void samplingContinuesAfterTheLossOfItsCoordinator() {
+    Simulation simulation = new Simulation(1, 4, index -> null);
+    SimulatedCluster cluster = simulation.cluster;
+    long startMicros = cluster.queue.getNowMicros();
+    int capacity = limitDisks(cluster);
+    SimulatedCollector coordinator =
+        cluster.getCollector(cluster.controller.getMap().collectors().get(0).dataAddress());
+    cluster.queue.scheduleTask(10 * SECOND, coordinator::losePower);
+
+    simulation.startRaces();
+    emitForAMinute(simulation, 3 * capacity, /* frequentRace= */ true);
+
+    assertThat(listCompleteSeconds(cluster, startMicros)).anyMatch(second -> second > 25);
+    assertNormalServiceAfter(simulation, 15 * SECOND);
+  }
+
+  @Test
+  void lateBatchesWaitWhileTheFleetSamples() {
+    Simulation simulation = new Simulation(1, Mutation.NONE);
+    SimulatedCluster cluster = simulation.cluster;
+    int capacity = limitDisks(cluster);
+    SimulatedEmitter delayed = cluster.emitters.get(0);
+    delayed.setDisconnected(true);
+    for (int count = 0; count < 40; count++) {
+      byte[] body = new byte[100_000];
+      cluster.queue.random.nextBytes(body);
+      simulation.workload.emitRead(delayed, Bytes.wrap(body));
+      cluster.queue.runFor(SECOND / 4);
+    }
+    cluster.queue.runFor(10 * SECOND);
+    long startMicros = cluster.queue.getNowMicros();
+    cluster.queue.scheduleTask(4 * SECOND, () -> delayed.setDisconnected(false));
+
+    emitForAMinute(simulation, 3 * capacity, /* frequentRace= */ false);
+
+    assertThat(cluster.history.batches.values())
+        .filteredOn(
+            sent ->
+                sent.batch.header().createdMicros() < startMicros
+                    && sent.acknowledgedMicros > startMicros)
+        .filteredOn(sent -> sent.batch.bytes().length() > 100_000)
+        .hasSizeLessThan(4);
+    cluster.queue.runFor(30 * SECOND);
+    assertThat(delayed.session.getLedger().buffered()).isZero();
+    assertThat(simulation.finishHistory().violations).isEmpty();
+  }
+
+  @Test
+  void shortStallOfAllDisksStartsNoSampling() {
+    Simulation simulation = new Simulation(1, Mutation.NONE);
+    SimulatedCluster cluster = simulation.cluster;
+    int capacity = limitDisks(cluster);
+    for (SimulatedCollector collector : cluster.collectors) {
+      cluster.queue.scheduleTask(40 * SECOND, () -> collector.diskDelayMicros = 3 * SECOND);
+      cluster.queue.scheduleTask(40 * SECOND + SECOND / 2, () -> collector.diskDelayMicros = 0);
+    }
+
+    emitForAMinute(simulation, capacity / 2, /* frequentRace= */ false);
+
+    assertThat(cluster.emitters).allMatch(emitter -> emitter.session.getLedger().sampledOut() == 0);
+    assertThat(simulation.finishHistory().violations).isEmpty();
+  }
+
+  /** Returns the cluster's capacity in bytes per second. */
+  private static int limitDisks(SimulatedCluster cluster) {
+    cluster.collectors.forEach(collector -> collector.getDisk().bytesPerSecond = 1 << 20);
+    return (1 << 20) * cluster.collectors.size() / 2;
+  }
+
+  /**
+   * Returns the seconds since {@code startMicros} in which a race with a complete candidate began.
+   */
+  private static List<Long> listCompleteSeconds(SimulatedCluster cluster, long startMicros) {
+    return cluster.history.candidates.stream()
+        .filter(candidate -> candidate.missingEvidence().isEmpty())
+        .map(candidate -> (candidate.witness().startMicros() - startMicros) / SECOND)
+        .distinct()
+        .toList();
+  }
+
+  private static void assertNormalServiceAfter(Simulation simulation, long delayMicros) {
+    SimulatedCluster cluster = simulation.cluster;
+    cluster.queue.runFor(delayMicros);
+    int firstIndex = simulation.workload.races.size();
+    cluster.queue.runFor(5 * SECOND);
+    List<Long> keyHashes =
+        simulation.workload.races.stream().skip(firstIndex).map(Workload.Race::keyHash).toList();
+    cluster.queue.runFor(5 * SECOND);
+    assertThat(cluster.history.listCompleteKeyHashes()).containsAll(keyHashes);
     assertThat(simulation.finishHistory().violations).isEmpty();
   }
 

@@ -1,5 +1,7 @@
 package io.raceproof.collector.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.raceproof.collector.ingest.EmitterLink;
 import io.raceproof.collector.ingest.Ingestor;
 import io.raceproof.emitter.EmitterSession;
@@ -9,9 +11,12 @@ import io.raceproof.protocol.batch.Batch;
 import io.raceproof.protocol.batch.BatchHeader;
 import io.raceproof.protocol.batch.BatchId;
 import io.raceproof.protocol.clock.HybridClock;
+import io.raceproof.protocol.codec.ByteReader;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.wire.Frame;
+import io.raceproof.protocol.wire.FrameCodec;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -49,6 +54,7 @@ final class SimulatedEmitter implements Transport {
   private final SimulatedCluster cluster;
   private @Nullable Connection connection;
   private boolean stopping;
+  private boolean previousProtocol;
 
   SimulatedEmitter(SimulatedCluster cluster, Origin origin) {
     this.cluster = cluster;
@@ -104,6 +110,12 @@ final class SimulatedEmitter implements Transport {
         collector -> cluster.network.setBlocked(host, collector.host, disconnected));
   }
 
+  /** Reconnects without credits, and from then on reads a sampling frame as 3e4ec1ee does. */
+  void usePreviousProtocol() {
+    previousProtocol = true;
+    session.handleDisconnect();
+  }
+
   void beginShutdown() {
     stopping = true;
     process.runTask(session::beginShutdown);
@@ -120,7 +132,7 @@ final class SimulatedEmitter implements Transport {
     if (frame instanceof Frame.BatchData data) {
       Batch batch = Batch.decode(data.batch());
       BatchId id = batch.header().id();
-      History.SentBatch sent =
+      History.SentBatch record =
           cluster.history.batches.computeIfAbsent(id, unused -> new History.SentBatch(batch));
       nextSequence = Math.max(nextSequence, id.sequence() + 1);
       if (withheldBatches.test(batch.header()) || id.sequence() == withheldSequence) {
@@ -128,12 +140,16 @@ final class SimulatedEmitter implements Transport {
       }
       current.sendUpstream(
           () -> {
-            sent.firstDeliveredMicros =
-                Math.min(sent.firstDeliveredMicros, cluster.queue.getNowMicros());
+            record.firstDeliveredMicros =
+                Math.min(record.firstDeliveredMicros, cluster.queue.getNowMicros());
             current.collector.consumeCpu(data.batch(), SimulatedCollector.READ_CPU_SHARE);
           });
     }
-    current.sendUpstream(() -> current.ingestor.handleFrame(current, frame));
+    Frame sent =
+        previousProtocol && frame instanceof Frame.Hello hello
+            ? new Frame.Hello(origin, hello.startMicros(), hello.probePort(), hello.token())
+            : frame;
+    current.sendUpstream(() -> current.ingestor.handleFrame(current, sent));
   }
 
   @Override
@@ -148,6 +164,18 @@ final class SimulatedEmitter implements Transport {
   @Override
   public int getProbePort() {
     return 1;
+  }
+
+  private static Frame convertToPreviousProtocol(Frame frame) {
+    assertThat(frame).isNotInstanceOfAny(Frame.FlowControl.class, Frame.Credit.class);
+    if (!(frame instanceof Frame.Sampling)) {
+      return frame;
+    }
+    int offset = FrameCodec.LENGTH_BYTES + 1;
+    ByteBuffer encoded = FrameCodec.encodeFrame(frame);
+    ByteReader fields =
+        new ByteReader(encoded.array(), encoded.arrayOffset() + offset, encoded.limit() - offset);
+    return new Frame.Sampling(0, fields.readVarLong(), 0, 0);
   }
 
   /** One direction of a connection. Like TCP, it keeps the order and stalls during a partition. */
@@ -209,7 +237,8 @@ final class SimulatedEmitter implements Transport {
                 sent.acknowledgedMicros =
                     Math.min(sent.acknowledgedMicros, cluster.queue.getNowMicros()));
       }
-      sendDownstream(() -> session.handleFrame(frame, process.getWallMicros()));
+      Frame received = previousProtocol ? convertToPreviousProtocol(frame) : frame;
+      sendDownstream(() -> session.handleFrame(received, process.getWallMicros()));
     }
 
     @Override

@@ -71,6 +71,29 @@ class SlowCollectorTest {
   }
 
   @Test
+  void restartedCollectorIsNotEjectedWhileItRebuilds() {
+    cluster.collectors.forEach(collector -> collector.replayDelayMicros = 20 * SECOND);
+    first.losePower();
+    first.startProcess();
+    cluster.queue.runFor(4 * SECOND);
+    long epoch = cluster.controller.getMap().epoch();
+
+    for (int count = 0; count < 2; count++) {
+      first.process.setPaused(true);
+      cluster.queue.runFor(4 * SECOND);
+      first.process.setPaused(false);
+      cluster.queue.runFor(2 * SECOND);
+    }
+    assertThat(cluster.controller.getMap().epoch()).isEqualTo(epoch);
+
+    first.losePower();
+    cluster.queue.runFor(9 * SECOND);
+    assertThat(listMemberIds()).doesNotContain(first.host);
+    cluster.collectors.forEach(collector -> collector.replayDelayMicros = 0);
+    cluster.queue.runFor(20 * SECOND);
+  }
+
+  @Test
   void ejectsNoMoreThanTheLimit() {
     addCollectors(8);
     List<SimulatedCollector> slow = cluster.collectors.subList(0, 2);

@@ -4,6 +4,7 @@ import static io.raceproof.collector.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.batch.BatchId;
+import io.raceproof.protocol.cluster.Member;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -110,6 +111,28 @@ class ZoneTest {
     cluster.queue.runFor(7 * SECOND);
 
     assertThat(listBatchesInOneZone()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"abc", "abcabc", "abcabcabc", "aaaabbbbcccc"})
+  void slowZoneDoesNotStallTheOthers(String zones) {
+    startCluster(zones, true);
+    cluster.queue.runFor(10 * SECOND);
+
+    listCollectors("a").forEach(collector -> cluster.network.setBandwidth(collector.host, 1000));
+    cluster.queue.runFor(10 * SECOND);
+
+    assertThat(cluster.controller.getMap().collectors())
+        .extracting(Member::getZoneOrDomain)
+        .hasSize(listCollectors("bc").size())
+        .doesNotContain("a");
+    for (int round = 0; round < 4; round++) {
+      List<Long> keyHashes =
+          simulation.workload.races.stream().map(Workload.Race::keyHash).toList();
+      cluster.queue.runFor(5 * SECOND);
+      assertThat(cluster.history.listCompleteKeyHashes()).containsAll(keyHashes);
+    }
+    assertThat(simulation.finishHistory().violations).isEmpty();
   }
 
   /** The system property {@code simulation.historyCount} sets the number of seeds. */

@@ -29,8 +29,9 @@ import org.slf4j.LoggerFactory;
 /** Turns collectors' heartbeats, and their absence, into partition maps and roster changes. */
 final class CollectorService implements CollectorRegistry {
   /**
-   * By the number of recent rejoins. A reassignment makes collectors rebuild shards from their
-   * logs, so expiring a slow collector adds to the load that slowed it.
+   * By the number of recent rejoins, where load that explains a delay counts as one. A reassignment
+   * makes collectors rebuild shards from their logs, so expiring a slow collector adds to the load
+   * that slowed it.
    */
   private static final List<Duration> HEARTBEAT_TIMEOUTS =
       List.of(Duration.ofSeconds(3), Duration.ofSeconds(10), Duration.ofSeconds(20));
@@ -60,9 +61,8 @@ final class CollectorService implements CollectorRegistry {
     Member member = heartbeat.member();
     heartbeatTimes.put(member.incarnation(), access.getTime());
     admitCollector(heartbeat);
+    access.runLocked(state -> ejections.recordHealth(member, heartbeat.health(), access.getTime()));
     if (!heartbeat.health().slowPeerDelayMillis().isEmpty()) {
-      access.runLocked(
-          state -> ejections.recordHealth(member, heartbeat.health(), access.getTime()));
       ejectOutlier();
     }
     var update =
@@ -227,12 +227,15 @@ final class CollectorService implements CollectorRegistry {
     return silent.stream()
         .filter(
             member -> {
-              int rejoinCount = membership.countRejoins(member, now);
+              int timeoutIndex =
+                  Math.max(
+                      membership.countRejoins(member, now),
+                      ejections.isDelayExplained(membership.getMap(), member, now) ? 1 : 0);
               return isSilent(
                   member,
-                  majoritySilent || rejoinCount >= HEARTBEAT_TIMEOUTS.size()
+                  majoritySilent || timeoutIndex >= HEARTBEAT_TIMEOUTS.size()
                       ? MAX_HEARTBEAT_TIMEOUT
-                      : HEARTBEAT_TIMEOUTS.get(rejoinCount),
+                      : HEARTBEAT_TIMEOUTS.get(timeoutIndex),
                   now);
             })
         .map(Member::incarnation)

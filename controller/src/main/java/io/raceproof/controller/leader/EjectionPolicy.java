@@ -9,9 +9,11 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Decides which collector is ejected for being slow, and when it returns. See
@@ -27,6 +29,13 @@ final class EjectionPolicy {
   private static final Duration FIRST_PROBATION = Duration.ofSeconds(3);
   private static final int MAX_PROBATION_DOUBLING_COUNT = 6;
   private static final int COLLECTORS_PER_EJECTION = 5;
+  private static final int ZONE_COUNT = 3;
+
+  /** Below this round trip, a delay that load explains is no reason for an ejection. */
+  private static final Duration MAX_EXPLAINED_DELAY = Duration.ofSeconds(8);
+
+  /** A slow collector can itself prolong a rebuild, so that explains its delay only this long. */
+  private static final Duration MAX_REBUILD_TIME = Duration.ofMinutes(2);
 
   /** A member that {@code reporterCount} peers, a majority, have measured as slow. */
   record Outlier(Member member, int reporterCount, long maxDelayMillis) {}
@@ -35,10 +44,27 @@ final class EjectionPolicy {
 
   private record SlowReport(long delayMillis, Instant at) {}
 
+  private record Ejection(String zoneOrDomain, Instant seenAt) {}
+
   private final Map<Link, SlowReport> reports = new HashMap<>();
-  private final Map<String, Instant> ejectedSeenTimes = new HashMap<>();
+  private final Map<String, Ejection> ejections = new HashMap<>();
+
+  /** By node id, for the collectors whose latest heartbeat reported that state. */
+  private final Map<String, Instant> rebuildStartTimes = new HashMap<>();
+
+  private final Set<String> saturatedIds = new HashSet<>();
 
   void recordHealth(Member reporter, CollectorHealth health, Instant now) {
+    if (health.rebuilding()) {
+      rebuildStartTimes.putIfAbsent(reporter.id(), now);
+    } else {
+      rebuildStartTimes.remove(reporter.id());
+    }
+    if (health.saturated()) {
+      saturatedIds.add(reporter.id());
+    } else {
+      saturatedIds.remove(reporter.id());
+    }
     health
         .slowPeerDelayMillis()
         .forEach(
@@ -49,11 +75,11 @@ final class EjectionPolicy {
 
   /** Records that {@code member} is outside the map and may be running. */
   void markEjected(Member member, Instant now) {
-    ejectedSeenTimes.put(member.id(), now);
+    ejections.put(member.id(), new Ejection(member.getZoneOrDomain(), now));
   }
 
   void markAdmitted(Member member) {
-    ejectedSeenTimes.remove(member.id());
+    ejections.remove(member.id());
     reports
         .keySet()
         .removeIf(
@@ -63,7 +89,7 @@ final class EjectionPolicy {
   }
 
   boolean isEjected(Member member) {
-    return ejectedSeenTimes.containsKey(member.id());
+    return ejections.containsKey(member.id());
   }
 
   Optional<Outlier> findOutlier(ClusterMap map, Instant now) {
@@ -84,6 +110,10 @@ final class EjectionPolicy {
               return new Outlier(member, delays.size(), delays.stream().reduce(0L, Math::max));
             })
         .filter(outlier -> 2 * outlier.reporterCount() > map.collectors().size() - 1)
+        .filter(
+            outlier ->
+                outlier.maxDelayMillis() >= MAX_EXPLAINED_DELAY.toMillis()
+                    || !isDelayExplained(map, outlier.member(), now))
         .max(
             Comparator.comparingInt(Outlier::reporterCount)
                 .thenComparingLong(Outlier::maxDelayMillis));
@@ -91,11 +121,32 @@ final class EjectionPolicy {
 
   /** Whether the others can carry the load and store two copies without {@code member}. */
   boolean canEject(Membership membership, Member member, Instant now) {
-    long ejectedCount =
-        ejectedSeenTimes.values().stream().filter(now.minus(EJECTED_TIMEOUT)::isBefore).count();
-    long totalCount = membership.getMap().collectors().size() + ejectedCount;
-    return ejectedCount < Math.max(1, totalCount / COLLECTORS_PER_EJECTION)
-        && isDispensable(membership, member);
+    List<String> ejectedZones =
+        ejections.values().stream()
+            .filter(ejection -> now.minus(EJECTED_TIMEOUT).isBefore(ejection.seenAt()))
+            .map(Ejection::zoneOrDomain)
+            .toList();
+    int totalCount = membership.getMap().collectors().size() + ejectedZones.size();
+    // A cluster is sized for the loss of one zone, so one zone may be ejected whole.
+    int maxCount =
+        ejectedZones.stream().allMatch(member.getZoneOrDomain()::equals)
+            ? (totalCount + ZONE_COUNT - 1) / ZONE_COUNT
+            : totalCount / COLLECTORS_PER_EJECTION;
+    return ejectedZones.size() < maxCount && isDispensable(membership, member);
+  }
+
+  /**
+   * Whether {@code member} rebuilds, or half of the others are saturated. Moving its partitions
+   * would then add to the load that delays it.
+   */
+  boolean isDelayExplained(ClusterMap map, Member member, Instant now) {
+    Instant rebuildStartAt = rebuildStartTimes.get(member.id());
+    long saturatedCount =
+        map.collectors().stream()
+            .filter(other -> !other.equals(member) && saturatedIds.contains(other.id()))
+            .count();
+    return (rebuildStartAt != null && now.isBefore(rebuildStartAt.plus(MAX_REBUILD_TIME)))
+        || (saturatedCount > 0 && 2 * saturatedCount >= map.collectors().size() - 1);
   }
 
   /** Whether the other active members span two failure domains. */

@@ -154,7 +154,9 @@ class BacklogTest {
                   new CollectorHealth(
                       Map.of(),
                       0,
-                      second < 60 ? new OfferBacklog(0, true) : new OfferBacklog(7, false)),
+                      second < 60 ? new OfferBacklog(0, true) : new OfferBacklog(7, false),
+                      false,
+                      false),
                   null));
       leader.advanceSeconds(1);
     }

@@ -9,10 +9,17 @@ import java.util.Objects;
  * @param slowPeerDelayMillis the round trip of each peer that is an outlier, by incarnation
  * @param probationMillis for how long an ejected collector has carried a member's traffic in time
  * @param offerBacklog empty from a collector of an earlier release
+ * @param rebuilding whether it has joined the map, and the replay into its partitions is running
+ * @param saturated whether its own thread or disk has recently limited its ingestion
  */
 public record CollectorHealth(
-    Map<Long, Long> slowPeerDelayMillis, long probationMillis, OfferBacklog offerBacklog) {
-  public static final CollectorHealth NORMAL = new CollectorHealth(Map.of(), 0, OfferBacklog.EMPTY);
+    Map<Long, Long> slowPeerDelayMillis,
+    long probationMillis,
+    OfferBacklog offerBacklog,
+    boolean rebuilding,
+    boolean saturated) {
+  public static final CollectorHealth NORMAL =
+      new CollectorHealth(Map.of(), 0, OfferBacklog.EMPTY, false, false);
 
   public CollectorHealth {
     offerBacklog = Objects.requireNonNullElse(offerBacklog, OfferBacklog.EMPTY);

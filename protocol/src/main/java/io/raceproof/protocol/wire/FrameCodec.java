@@ -30,6 +30,9 @@ public final class FrameCodec {
   private static final int REFUSED = 7;
   private static final int SAMPLING = 8;
   private static final int REJECTED = 9;
+  private static final int FLOW_CONTROL = 10;
+  private static final int CREDIT_REQUEST = 11;
+  private static final int CREDIT = 12;
 
   private FrameCodec() {}
 
@@ -68,8 +71,17 @@ public final class FrameCodec {
       case ACK -> new Frame.Ack(reader.readVarLong());
       case REFUSED ->
           new Frame.Refused(reader.readVarLong(), reader.readVarInt(), reader.readString());
-      case SAMPLING ->
-          new Frame.Sampling(reader.readVarLong(), reader.readVarLong(), reader.readVarInt());
+      case SAMPLING -> readSampling(reader);
+      case FLOW_CONTROL -> new Frame.FlowControl(reader.readBoolean(), reader.readVarInt());
+      case CREDIT_REQUEST ->
+          new Frame.CreditRequest(
+              reader.readVarLong(),
+              reader.readVarInt(),
+              reader.readLong(),
+              new Frame.Backlog(reader.readVarLong(), reader.readVarLong(), reader.readVarLong()),
+              reader.readLong(),
+              reader.readVarLong());
+      case CREDIT -> new Frame.Credit(reader.readVarInt());
       case REJECTED -> new Frame.Rejected(reader.readString());
       default -> throw new FormatException("unknown frame type " + type);
     };
@@ -86,7 +98,33 @@ public final class FrameCodec {
         reader.readLong(),
         reader.readVarInt(),
         reader.readString(),
-        reader.remaining() == 0 ? "" : reader.readString());
+        reader.remaining() == 0 ? "" : reader.readString(),
+        reader.remaining() > 0 && reader.readBoolean());
+  }
+
+  /** Decodes the fields that {@link #writeSampling} writes, or an earlier release's. */
+  public static Frame.Sampling readSampling(ByteReader reader) {
+    long pauseEndMicros = reader.readVarLong();
+    reader.readVarLong();
+    reader.readVarLong();
+    return reader.remaining() == 0
+        ? new Frame.Sampling(0, pauseEndMicros, 0, 0)
+        : new Frame.Sampling(
+            reader.readVarLong(), reader.readVarLong(), reader.readVarLong(), reader.readVarLong());
+  }
+
+  /**
+   * Earlier releases read only the first three fields: the end of the current pause, and the length
+   * and period of slices within it, which these values disable.
+   */
+  public static void writeSampling(ByteWriter writer, Frame.Sampling sampling) {
+    writer.writeVarLong(sampling.hasSlice() ? sampling.sliceStartMicros() : sampling.untilMicros());
+    writer.writeVarLong(1);
+    writer.writeVarLong(Integer.MAX_VALUE);
+    writer.writeVarLong(sampling.fromMicros());
+    writer.writeVarLong(sampling.untilMicros());
+    writer.writeVarLong(sampling.sliceStartMicros());
+    writer.writeVarLong(sampling.sliceEndMicros());
   }
 
   private static void writeBody(ByteWriter writer, Frame frame) {
@@ -98,9 +136,8 @@ public final class FrameCodec {
       writer.writeVarLong(hello.probePort());
       writer.writeString(hello.token());
       // Earlier releases ignore the rest of a hello.
-      if (!hello.probeHost().isEmpty()) {
-        writer.writeString(hello.probeHost());
-      }
+      writer.writeString(hello.probeHost());
+      writer.writeBoolean(hello.supportsCredits());
     } else if (frame instanceof Frame.Welcome welcome) {
       writer.writeByte(WELCOME);
       writer.writeList(welcome.collectorAddresses(), writer::writeString);
@@ -125,9 +162,24 @@ public final class FrameCodec {
       writer.writeString(refused.reason());
     } else if (frame instanceof Frame.Sampling sampling) {
       writer.writeByte(SAMPLING);
-      writer.writeVarLong(sampling.untilMicros());
-      writer.writeVarLong(sampling.sliceMicros());
-      writer.writeVarLong(sampling.period());
+      writeSampling(writer, sampling);
+    } else if (frame instanceof Frame.FlowControl control) {
+      writer.writeByte(FLOW_CONTROL);
+      writer.writeBoolean(control.creditsRequired());
+      writer.writeVarLong(control.batchIntervalMillis());
+    } else if (frame instanceof Frame.CreditRequest request) {
+      writer.writeByte(CREDIT_REQUEST);
+      writer.writeVarLong(request.creditCount());
+      writer.writeVarLong(request.requestedBytes());
+      writer.writeLong(request.oldestMicros());
+      writer.writeVarLong(request.backlog().timelyBytes());
+      writer.writeVarLong(request.backlog().lateBytes());
+      writer.writeVarLong(request.backlog().capacityBytes());
+      writer.writeLong(request.latestMicros());
+      writer.writeVarLong(request.emittedEventCount());
+    } else if (frame instanceof Frame.Credit credit) {
+      writer.writeByte(CREDIT);
+      writer.writeVarLong(credit.byteCount());
     } else {
       writer.writeByte(REJECTED);
       writer.writeString(((Frame.Rejected) frame).reason());

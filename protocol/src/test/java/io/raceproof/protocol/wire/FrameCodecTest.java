@@ -24,7 +24,11 @@ class FrameCodecTest {
         new Frame.BatchData(Bytes.ofUtf8("batch")),
         new Frame.Ack(300),
         new Frame.Refused(300, 250, "disk full"),
-        new Frame.Sampling(900, 10, 4),
+        new Frame.Hello(new Origin(-1, "stock", "stock-1", "digest"), 5, 4000, "", "::2", true),
+        new Frame.Sampling(100, 900, 400, 500),
+        new Frame.FlowControl(true, 500),
+        new Frame.CreditRequest(3, 4000, 50, new Frame.Backlog(9000, 200, 100_000), 70, 12),
+        new Frame.Credit(4000),
         new Frame.Rejected("wrong token"));
   }
 

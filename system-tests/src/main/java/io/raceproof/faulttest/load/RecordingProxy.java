@@ -164,7 +164,14 @@ public final class RecordingProxy implements Closeable {
       Frame.Hello hello = (Frame.Hello) first;
       Origin origin = hello.origin();
       probePortsByInstance.put(origin.instanceId(), hello.probePort());
-      for (Frame frame = new Frame.Hello(origin, hello.startMicros(), hello.probePort(), token);
+      for (Frame frame =
+              new Frame.Hello(
+                  origin,
+                  hello.startMicros(),
+                  hello.probePort(),
+                  token,
+                  "",
+                  hello.supportsCredits());
           !faults.isDisconnected(origin);
           frame = emitter.readFrame()) {
         if (frame instanceof Frame.BatchData data) {
