@@ -7,6 +7,7 @@ import io.raceproof.benchmarks.burst.BurstCommand;
 import io.raceproof.benchmarks.clocks.ClocksCommand;
 import io.raceproof.benchmarks.hotkey.HotKeyCommand;
 import io.raceproof.benchmarks.ingest.IngestCommand;
+import io.raceproof.benchmarks.overload.OverloadCommand;
 import io.raceproof.benchmarks.sandbox.SandboxCommand;
 import java.io.IOException;
 import picocli.CommandLine;
@@ -19,6 +20,7 @@ import picocli.CommandLine.Option;
     description = "Runs a benchmark and checks its answers.",
     subcommands = {
       IngestCommand.class,
+      OverloadCommand.class,
       AgentCommand.class,
       StacksCommand.class,
       SafetyCommand.class,

@@ -5,14 +5,9 @@ import io.raceproof.benchmarks.JavaProcesses;
 import io.raceproof.benchmarks.traffic.BatchCycle;
 import io.raceproof.benchmarks.traffic.Traffic;
 import io.raceproof.protocol.status.ClusterStatus;
-import io.raceproof.server.local.ClusterPlan;
-import io.raceproof.server.local.Installation;
 import io.raceproof.server.rpc.Polling;
-import io.raceproof.server.security.Credentials;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -73,12 +68,6 @@ public final class IngestCommand implements Callable<Integer> {
           "The share of accesses that arrive 1 to 10 s behind the seals. Default: ${DEFAULT-VALUE}.")
   int latePercent;
 
-  @Option(
-      names = "--servers",
-      paramLabel = "N",
-      description = "Collector processes, and Kafka brokers. Default: ${DEFAULT-VALUE}.")
-  int serverCount = 3;
-
   @Option(names = "--warm-up-seconds", paramLabel = "S", description = "Default: ${DEFAULT-VALUE}.")
   int warmUpSeconds = 40;
 
@@ -88,50 +77,12 @@ public final class IngestCommand implements Callable<Integer> {
       description = "The measured time. Default: ${DEFAULT-VALUE}.")
   int measuredSeconds = 20;
 
-  @Option(
-      names = "--data-dir",
-      paramLabel = "DIR",
-      description = "The parent of the servers' temporary directories. Default: target.")
-  Path dataDirectory = Installation.getCurrent().root().resolve("target");
-
-  @Option(
-      names = "--base-port",
-      paramLabel = "PORT",
-      description = "The first of 100 ports. Default: ${DEFAULT-VALUE}.")
-  int basePort = 13_400;
-
-  @Option(
-      names = "--jvm-option",
-      paramLabel = "OPTION",
-      description = "Passed to every server JVM.")
-  List<String> jvmOptions = new ArrayList<>();
-
   @Option(names = "--no-kafka", description = "Measures only the collectors.")
   boolean skipsKafka;
 
   @Mixin KafkaCluster.Options kafkaOptions = new KafkaCluster.Options();
 
-  @Option(
-      names = "--collectors",
-      split = ",",
-      paramLabel = "HOST:PORT",
-      description =
-          "Sends to a running cluster that has no sandbox worker, instead of starting servers.")
-  List<String> collectorAddresses = new ArrayList<>();
-
-  @Option(
-      names = "--controllers",
-      split = ",",
-      paramLabel = "URL",
-      description =
-          "With --collectors: plants conflicts and checks them. Pass it to one of several generators.")
-  List<String> controllerUrls = new ArrayList<>();
-
-  @Option(
-      names = "--credentials",
-      paramLabel = "DIR",
-      description = "With --collectors: the cluster's credentials.")
-  @Nullable Path credentialsDirectory;
+  @Mixin ClusterOptions clusterOptions = new ClusterOptions();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -147,31 +98,18 @@ public final class IngestCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--late-percent must be from 0 to 100, found " + latePercent);
     }
-    if (serverCount < 2 || serverCount >= ClusterPlan.DATA_PORT_OFFSET) {
-      throw new IllegalArgumentException(
-          "--servers must be from 2 to "
-              + (ClusterPlan.DATA_PORT_OFFSET - 1)
-              + ", found "
-              + serverCount);
-    }
+    clusterOptions.checkValues();
     System.err.printf(
         "bench: encoding %,d events/s for %,d emitters%n",
         emitterCount * emitterRate, emitterCount);
     List<BatchCycle> cycles =
         Traffic.createCycles(
             benchOptions.getSeed(), emitterCount, emitterCount * emitterRate, latePercent);
-    boolean local = collectorAddresses.isEmpty();
+    boolean local = clusterOptions.isLocal();
     RaceproofResult raceproof;
-    try (JavaProcesses processes =
-        createProcesses(Installation.getCurrent().getNodeOptionsArgument())) {
-      RaceproofCluster cluster =
-          local
-              ? RaceproofCluster.startNodes(processes, serverCount, basePort)
-              : new RaceproofCluster(
-                  controllerUrls,
-                  collectorAddresses,
-                  credentialsDirectory == null ? null : new Credentials(credentialsDirectory));
-      if (!local && controllerUrls.isEmpty()) {
+    try (JavaProcesses processes = clusterOptions.createNodeProcesses()) {
+      RaceproofCluster cluster = clusterOptions.openCluster(processes);
+      if (!clusterOptions.hasController()) {
         benchOptions.printResult(createRun(cluster).sendLoad(cycles, List.of(), () -> {}));
         return 0;
       }
@@ -184,7 +122,7 @@ public final class IngestCommand implements Callable<Integer> {
             kafka == null ? null : kafka.getEventsPerCpuSecond(),
             Math.round(10.0 * raceproof.writtenBytes / 2 / raceproof.analyzedEvents) / 10.0,
             emitterCount,
-            local ? serverCount : collectorAddresses.size(),
+            clusterOptions.getServerCount(),
             raceproof,
             kafka));
     // A running cluster also counts the events of other generators.
@@ -230,9 +168,10 @@ public final class IngestCommand implements Callable<Integer> {
   private LoadRun.Measurement measureKafka(List<BatchCycle> cycles)
       throws IOException, InterruptedException {
     System.err.println("bench: measuring Kafka");
-    try (JavaProcesses processes = createProcesses("-XX:+ExitOnOutOfMemoryError")) {
+    try (JavaProcesses processes = clusterOptions.createProcesses("-XX:+ExitOnOutOfMemoryError")) {
       KafkaCluster cluster =
-          KafkaCluster.startNodes(processes, serverCount, basePort, kafkaOptions);
+          KafkaCluster.startNodes(
+              processes, clusterOptions.serverCount, clusterOptions.basePort, kafkaOptions);
       return createRun(cluster).sendLoad(cycles, cluster.getBrokerProcesses(), () -> {});
     }
   }
@@ -240,14 +179,5 @@ public final class IngestCommand implements Callable<Integer> {
   private LoadRun createRun(BatchTarget target) {
     return new LoadRun(
         target, Duration.ofSeconds(warmUpSeconds), Duration.ofSeconds(measuredSeconds));
-  }
-
-  /** Both systems get the same heap and the JVM's default garbage collector. */
-  private JavaProcesses createProcesses(String defaultOption) throws IOException {
-    List<String> options =
-        new ArrayList<>(List.of("-XX:MaxRAMPercentage=" + 60.0 / serverCount, defaultOption));
-
-    options.addAll(jvmOptions);
-    return new JavaProcesses(dataDirectory, options);
   }
 }

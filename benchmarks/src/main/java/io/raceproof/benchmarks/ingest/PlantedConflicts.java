@@ -1,6 +1,7 @@
 package io.raceproof.benchmarks.ingest;
 
 import io.raceproof.emitter.Emitter;
+import io.raceproof.protocol.batch.EmitterLedger;
 import io.raceproof.protocol.clock.HybridClock;
 import io.raceproof.protocol.clock.Label;
 import io.raceproof.protocol.cluster.ReplayInputs;
@@ -41,8 +42,15 @@ import java.util.concurrent.TimeUnit;
  * for the sandbox workers to see which arrive as complete candidates with exactly the emitted
  * events. Thread-safe.
  */
-final class PlantedConflicts implements AutoCloseable {
+public final class PlantedConflicts implements AutoCloseable {
   private static final String WORKER_ID = "bench";
+
+  /** {@code foundMicros} is {@link Long#MAX_VALUE} for a conflict that was not leased. */
+  public record Outcome(long plantedMicros, long foundMicros) {
+    public boolean isFound() {
+      return foundMicros != Long.MAX_VALUE;
+    }
+  }
 
   private final Origin origin;
   private final Emitter emitter;
@@ -51,7 +59,7 @@ final class PlantedConflicts implements AutoCloseable {
   private final Map<Long, Long> delayMicrosByKey = new ConcurrentHashMap<>();
   private final PeriodicTask poller;
 
-  PlantedConflicts(RaceproofCluster cluster) throws IOException {
+  public PlantedConflicts(RaceproofCluster cluster) throws IOException {
     long emitterId = new SplittableRandom().nextLong();
     origin = new Origin(emitterId, "planted", "planted-" + Long.toHexString(emitterId), "");
     emitter = Emitter.start(cluster.createEmitterSettings(origin));
@@ -59,7 +67,7 @@ final class PlantedConflicts implements AutoCloseable {
     poller = PeriodicTask.start("bench-candidates", Duration.ofMillis(100), this::takeCandidates);
   }
 
-  void plantConflict() {
+  public void plantConflict() {
     HybridClock clock = emitter.getBuffer().getClock();
     long startMicros = clock.readMicros();
     Resource resource = new Resource("redis://planted:6379/0", "stock:" + startMicros, "");
@@ -107,6 +115,24 @@ final class PlantedConflicts implements AutoCloseable {
     events.forEach(emitter.getBuffer()::emitEvent);
   }
 
+  public List<Outcome> listOutcomes() {
+    List<Outcome> outcomes = new ArrayList<>();
+    eventsByKey.forEach(
+        (keyHash, events) -> {
+          long plantedMicros = events.get(0).position().startMicros();
+          Long delayMicros = delayMicrosByKey.get(keyHash);
+          outcomes.add(
+              new Outcome(
+                  plantedMicros,
+                  delayMicros == null ? Long.MAX_VALUE : plantedMicros + delayMicros));
+        });
+    return outcomes;
+  }
+
+  public EmitterLedger getLedger() {
+    return emitter.getLedger();
+  }
+
   int getPlantedCount() {
     return eventsByKey.size();
   }
@@ -115,7 +141,7 @@ final class PlantedConflicts implements AutoCloseable {
     return delayMicrosByKey.size();
   }
 
-  long getEventCount() {
+  public long getEventCount() {
     return eventsByKey.values().stream()
         .flatMap(List::stream)
         .mapToLong(event -> event.kind().eventCount())

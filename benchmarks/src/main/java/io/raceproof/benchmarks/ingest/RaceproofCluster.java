@@ -32,7 +32,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A Raceproof cluster without sandbox workers, as its emitters and its API see it. Thread-safe. */
-final class RaceproofCluster implements BatchTarget {
+public final class RaceproofCluster implements BatchTarget {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(20);
 
   private final List<String> controllerUrls;
@@ -100,7 +100,11 @@ final class RaceproofCluster implements BatchTarget {
     return collectorProcesses;
   }
 
-  ClusterStatus getStatus() throws IOException {
+  public String getEmitterToken() {
+    return emitterToken;
+  }
+
+  public ClusterStatus getStatus() throws IOException {
     return Json.decodeValue(
         reader.sendRequest(
             controllerUrls.get(0), NodeClient.Request.get("/api/v1/status", REQUEST_TIMEOUT)),
@@ -125,7 +129,7 @@ final class RaceproofCluster implements BatchTarget {
     return tlsContext;
   }
 
-  EmitterSettings createEmitterSettings(Origin origin) {
+  public EmitterSettings createEmitterSettings(Origin origin) {
     return new EmitterSettings(
         origin,
         addresses.stream()

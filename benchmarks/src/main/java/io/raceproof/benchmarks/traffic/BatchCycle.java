@@ -71,12 +71,22 @@ public final class BatchCycle {
   }
 
   public Bytes createBatch(Stamp stamp, ByteWriter scratch) {
-    long sequence = stamp.id.sequence();
+    return createSections(stamp.id.sequence(), stamp.startMicros, 0)
+        .encodeBatch(createHeader(stamp), scratch);
+  }
+
+  public Seal createSeal(long sequence, long startMicros, boolean last) {
+    return new Seal(
+        startMicros + getDelayMicros(sequence) - 2 * Hop.ACCESS_MICROS, List.of(), last);
+  }
+
+  /** Each {@code copyIndex} gives other traces and keys at the same times. */
+  public BatchSections createSections(long sequence, long startMicros, int copyIndex) {
     Template template = getTemplate(sequence);
     BatchSections sections = template.sections;
     long cycleStartMicros =
-        stamp.startMicros + sequence / Traffic.BATCHES_PER_CYCLE * Traffic.CYCLE_MICROS;
-    long cycle = cycleStartMicros / Traffic.CYCLE_MICROS;
+        startMicros + sequence / Traffic.BATCHES_PER_CYCLE * Traffic.CYCLE_MICROS;
+    long cycle = cycleStartMicros / Traffic.CYCLE_MICROS + ((long) copyIndex << 40);
     long[] traceIds = new long[sections.traceIds().length];
     Arrays.setAll(traceIds, index -> sections.traceIds()[index] + cycle);
     long[] keyHashes = new long[sections.keyHashes().length];
@@ -88,15 +98,14 @@ public final class BatchCycle {
               : bits;
     }
     return new BatchSections(
-            cycleStartMicros + sections.baseMicros(),
-            traceIds,
-            sections.messageIds(),
-            keyHashes,
-            sections.sites(),
-            sections.accesses(),
-            sections.payloadLength(),
-            sections.payload())
-        .encodeBatch(createHeader(stamp), scratch);
+        cycleStartMicros + sections.baseMicros(),
+        traceIds,
+        sections.messageIds(),
+        keyHashes,
+        sections.sites(),
+        sections.accesses(),
+        sections.payloadLength(),
+        sections.payload());
   }
 
   private BatchHeader createHeader(Stamp stamp) {
@@ -115,7 +124,7 @@ public final class BatchCycle {
         getEventCount(sequence),
         precedingCount,
         createdMicros,
-        new Seal(createdMicros - 2 * Hop.ACCESS_MICROS, List.of(), stamp.last),
+        createSeal(sequence, stamp.startMicros, stamp.last),
         List.of(),
         new EmitterLedger(
             emittedCount,

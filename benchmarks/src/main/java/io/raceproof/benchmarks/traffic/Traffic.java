@@ -26,8 +26,8 @@ import java.util.stream.Stream;
  */
 public final class Traffic {
   public static final long CYCLE_MICROS = 1_000_000;
-  static final int BATCHES_PER_CYCLE = 4;
-  static final long BATCH_MICROS = CYCLE_MICROS / BATCHES_PER_CYCLE;
+  public static final int BATCHES_PER_CYCLE = 4;
+  public static final long BATCH_MICROS = CYCLE_MICROS / BATCHES_PER_CYCLE;
   private static final int FLOW_COUNT = 32;
   private static final int MAX_CALL_DEPTH = 5;
   private static final int EVENTS_PER_HOP = 6;

@@ -1,0 +1,2 @@
+/** Measures collectors against Kafka. */
+package io.raceproof.benchmarks.overload;
