@@ -81,6 +81,16 @@ public final class EntrySlices {
             candidate.omissions()));
   }
 
+  /**
+   * Returns {@code event} as a step of its trace once {@code entry} is that trace's root, or
+   * nothing if it lies outside {@code entry}.
+   */
+  public static Optional<Event> moveBelowRoot(Event event, Event entry) {
+    return Optional.of(event)
+        .filter(inner -> encloses(entry, inner))
+        .map(inner -> Subtrees.moveToTrace(inner, entry, entry.position().traceId()));
+  }
+
   private static Event moveEvent(Event event, List<Event> roots) {
     return roots.stream()
         .filter(root -> encloses(root, event))

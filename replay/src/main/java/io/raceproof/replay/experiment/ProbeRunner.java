@@ -146,9 +146,9 @@ final class ProbeRunner {
 
   private ReplayPlan planProbe(Probe probe, Set<Resource> changedKeys) {
     Set<String> patterns =
-        Stream.concat(
-                changedKeys.stream().map(StoreDrivers::getPattern),
-                changedKeys.stream().map(Resource::key))
+        changedKeys.stream()
+            .filter(key -> !context.plan().ignoresOrderOf(key))
+            .flatMap(key -> Stream.of(StoreDrivers.getPattern(key), key.key()))
             .collect(Collectors.toSet());
     Substitution substitution = new Substitution(probe.substitutions());
     boolean reader = readerTraces.containsKey(probe.traceId());

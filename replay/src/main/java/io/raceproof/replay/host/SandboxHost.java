@@ -14,6 +14,7 @@ import io.raceproof.replay.proof.ProvenCauses;
 import io.raceproof.replay.proof.Prover;
 import io.raceproof.replay.redact.OutputRedactor;
 import io.raceproof.replay.redact.TokenAliases;
+import io.raceproof.replay.slice.CallerBypass;
 import io.raceproof.sandbox.build.BuildSelector;
 import io.raceproof.sandbox.build.ImageLocks;
 import io.raceproof.sandbox.testbed.ClassSharing;
@@ -131,9 +132,11 @@ public final class SandboxHost {
 
   private HostReply serveRequest(HostRequest request) {
     if (request instanceof HostRequest.ProveCandidate prove) {
-      return createReply(
-          replayCandidate(
-              prove.candidate(),
+      CallerBypass prover =
+          new CallerBypass(
+              testbed,
+              stores,
+              prove.declarations(),
               (candidate, readers) ->
                   MinimizingProver.proveCandidate(
                       candidate,
@@ -146,8 +149,8 @@ public final class SandboxHost {
                               stores,
                               prove.declarations(),
                               prove.provenCauses(),
-                              source))),
-          null);
+                              source)));
+      return createReply(replayCandidate(prove.candidate(), prover::proveCandidate), null);
     }
     if (request instanceof HostRequest.RerunBundle rerun) {
       Bundle bundle = rerun.bundle();

@@ -74,6 +74,15 @@ public final class Events {
                 && (access.type() != AccessType.READ || other.type() != AccessType.READ));
   }
 
+  /** Whether the program order of one trace puts {@code earlier} before {@code later}. */
+  static boolean precedes(Event earlier, Event later) {
+    return earlier.position().traceId() == later.position().traceId()
+        && earlier.position().label().precedes(later.position().label())
+        && !later.position().label().unjoined().contains(earlier.getPath())
+        // A call's reply follows the work behind it.
+        && !(earlier.kind() == EventKind.CALL && later.getPath().isInside(earlier.getPath()));
+  }
+
   /** Whether an access of {@code first} and one of {@code second} satisfy {@code condition}. */
   static boolean hasAccessPair(Event first, Event second, BiPredicate<Access, Access> condition) {
     return first.accesses().stream()

@@ -1,6 +1,5 @@
 package io.raceproof.replay.plan;
 
-import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.config.Dependency;
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.AccessType;
@@ -8,6 +7,11 @@ import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventId;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Origin;
+import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.event.Site;
+import io.raceproof.protocol.run.RunStep;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,50 +21,117 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * The entries that run in real processes; every other call is stubbed. It starts as the paths to
- * shared state and declared effects, and grows when a stub cannot answer. Not thread-safe.
+ * The entries that run in real processes; every other call is stubbed. It starts as the paths that
+ * its {@link Scope} names, and grows when a stub cannot answer. Not thread-safe.
  */
 public final class LiveSet {
+  /** Up to this many processes start together, and a second exploration would cost more. */
+  private static final int MAX_WHOLE_PROCESS_COUNT = 4;
+
+  /** A changed value that reaches this many stubs is taken to reach all later ones. */
+  private static final int MAX_SINGLE_CALLEE_COUNT = 2;
+
+  private final PlanSource source;
+  private final Scope scope;
   private final Recording recording;
   private final Predicate<String> inCatalog;
   private final List<Event> actorEvents;
+  private final InertKeys inertKeys;
+  private final SharedKeys sharedKeys;
+
+  /** The set whose stubs keep production's order. */
+  private final LiveSet orderedSet;
+
   private final Set<EventId> entryIds = new HashSet<>();
   private final Set<Origin> origins = new LinkedHashSet<>();
   private final Set<String> routes = new HashSet<>();
 
+  /** The replayed calls that no stub could answer. */
+  private final List<Event> unansweredCalls = new ArrayList<>();
+
   /** By call target, a stand-in for the entry that the recording lacks. */
   private final Map<String, Event> unrecordedEntries = new HashMap<>();
 
-  /** {@code eventsByActor} holds the events of each actor and, last, those that belong to none. */
-  LiveSet(
-      Recording recording,
-      List<List<Event>> eventsByActor,
-      Declarations declarations,
-      Predicate<String> inCatalog) {
-    this.recording = recording;
-    this.inCatalog = inCatalog;
-    actorEvents = eventsByActor.stream().flatMap(List::stream).toList();
-    for (int actor = 0; actor < eventsByActor.size(); actor++) {
-      List<Event> others =
-          Stream.concat(
-                  eventsByActor.stream().limit(actor), eventsByActor.stream().skip(actor + 1L))
-              .flatMap(List::stream)
-              .toList();
-      for (Event event : eventsByActor.get(actor)) {
-        boolean effect =
-            event.kind() == EventKind.CALL
-                && Events.findDependencyKind(event, declarations) == Dependency.Kind.EFFECT;
-        if (others.stream().anyMatch(other -> shareKey(event, other))
-            || ((effect || Events.isPublish(event) || event.getPath().depth() == 1)
-                && canRun(event))) {
-          addPathTo(event);
-        }
+  LiveSet(PlanSource source, Scope scope) {
+    this.source = source;
+    this.scope = scope;
+    recording = source.recording();
+    inCatalog = source.inCatalog();
+    actorEvents = source.listEvents();
+    inertKeys = scope == Scope.WHOLE ? new InertKeys() : new InertKeys(recording, actorEvents);
+    sharedKeys = new SharedKeys(source.eventsByActor(), inertKeys);
+    orderedSet = scope == Scope.ANY_ORDER ? new LiveSet(source, Scope.WHOLE) : this;
+    if (!scope.entersSubtrees()) {
+      sharedKeys.listCoupledEvents().forEach(this::addPathTo);
+    }
+    actorEvents.stream().filter(event -> isSeed(event) && canRun(event)).forEach(this::addPathTo);
+    source.required().forEach(this::addPathTo);
+    addDependents();
+  }
+
+  /** Returns the whole set if it is small, and otherwise a slice. */
+  static LiveSet select(PlanSource source) {
+    LiveSet whole = new LiveSet(source, Scope.WHOLE);
+    return whole.isSmall() ? whole : new LiveSet(source, Scope.ANY_ORDER);
+  }
+
+  boolean isSmall() {
+    return origins.size() <= MAX_WHOLE_PROCESS_COUNT;
+  }
+
+  private boolean isSeed(Event event) {
+    boolean root = event.getPath().depth() == 1;
+    boolean effect =
+        event.kind() == EventKind.CALL
+            && Events.findDependencyKind(event, source.declarations()) == Dependency.Kind.EFFECT;
+    return scope == Scope.WHOLE
+        ? root || effect || Events.isPublish(event)
+        : (root && findOwnPublish(event).isEmpty()) || (effect && !scope.entersSubtrees());
+  }
+
+  /** Returns the set of {@code newScope}, with the callees that this one has had to add. */
+  LiveSet withScope(Scope newScope) {
+    LiveSet set = new LiveSet(source, newScope);
+    set.unrecordedEntries.putAll(unrecordedEntries);
+    unansweredCalls.forEach(set::addCallee);
+    return set;
+  }
+
+  public Scope getScope() {
+    return scope;
+  }
+
+  public InertKeys getInertKeys() {
+    return inertKeys;
+  }
+
+  public Optional<OmittedCallers> findOmittedCallers() {
+    return Optional.ofNullable(source.callers());
+  }
+
+  Predicate<String> getCatalog() {
+    return inCatalog;
+  }
+
+  /**
+   * Lists the required events, the accesses to {@code contested} of each actor that has no required
+   * one and, if {@code withCoupled}, the accesses to coupled keys.
+   */
+  public List<Event> listAnchors(Resource contested, boolean withCoupled) {
+    List<Event> anchors = new ArrayList<>(source.required());
+    for (int actor = 0; actor < source.eventsByActor().size(); actor++) {
+      if (Collections.disjoint(source.required(), source.eventsByActor().get(actor))) {
+        sharedKeys.streamAccessors(actor, contested).forEach(anchors::add);
       }
     }
-    addDependents();
+    if (withCoupled) {
+      anchors.addAll(sharedKeys.listCoupledEvents());
+    }
+    return anchors;
   }
 
   public Set<Origin> getOrigins() {
@@ -70,8 +141,7 @@ public final class LiveSet {
   /** Whether the runs execute the recorded {@code event}. */
   public boolean contains(Event event) {
     return recording
-        .streamEnclosingEntries(event)
-        .reduce((outer, inner) -> inner)
+        .findEnclosingEntry(event)
         .filter(entry -> entryIds.contains(entry.getId()))
         .isPresent();
   }
@@ -81,18 +151,141 @@ public final class LiveSet {
     return routes.contains(Events.describeRoute(call));
   }
 
+  /** Whether {@code call} goes to the outside world, which may have imposed production's order. */
+  boolean isOutside(Event call) {
+    return !isForwarded(call) && !orderedSet.isForwarded(call);
+  }
+
   /** Makes the callee of the replayed {@code call} live, and returns whether that was possible. */
   public boolean addCallee(Event call) {
-    Optional<Event> entry =
-        findEntries(call).filter(each -> inCatalog.test(each.origin().service())).findFirst();
-    if (entry.isEmpty() || !routes.add(Events.describeRoute(call))) {
+    Optional<Event> entry = addRoute(call);
+    if (entry.isEmpty()) {
       return false;
     }
-    addDependents();
-    if (findLiveEntry(call).isEmpty()) {
-      origins.add(entry.get().origin());
+    unansweredCalls.add(call);
+    if (scope != Scope.WHOLE) {
+      listLaterCalls(call, entry.get()).forEach(this::addRoute);
     }
     return true;
+  }
+
+  /** Makes the callees of the recorded {@code calls} live, if {@link Scope#WHOLE} runs them. */
+  boolean addWholeCallees(List<Event> calls) {
+    LiveSet whole = new LiveSet(source, Scope.WHOLE);
+    int previousCount = routes.size();
+    calls.stream().filter(whole::isForwarded).forEach(this::addRoute);
+    return routes.size() > previousCount;
+  }
+
+  /** Returns the callee's entry, unless it was live already or cannot be. */
+  private Optional<Event> addRoute(Event call) {
+    Optional<Event> entry =
+        findEntries(call)
+            .filter(each -> inCatalog.test(each.origin().service()))
+            .findFirst()
+            .filter(unused -> routes.add(Events.describeRoute(call)));
+    if (entry.isPresent()) {
+      addDependents();
+      if (findLiveEntry(call).isEmpty()) {
+        origins.add(entry.get().origin());
+      }
+    }
+    return entry;
+  }
+
+  /**
+   * Lists the calls that are likely to need their callees next, since each growth repeats all runs.
+   * An actor that production refused has no reply to any call that the other made from there on.
+   */
+  private List<Event> listLaterCalls(Event call, Event entry) {
+    Set<Site> ownSites =
+        recording.getTrace(call.position().traceId()).events().stream()
+            .map(Event::site)
+            .collect(Collectors.toSet());
+    return recording.getTrace(entry.position().traceId()).events().stream()
+        .filter(later -> later.kind() == EventKind.CALL)
+        .filter(later -> later.getPath().compareTo(entry.getPath()) > 0)
+        .filter(
+            later ->
+                recording
+                    .findCalleeEntry(later)
+                    .filter(
+                        callee ->
+                            unansweredCalls.size() > MAX_SINGLE_CALLEE_COUNT
+                                || !ownSites.contains(callee.site()))
+                    .isPresent())
+        .toList();
+  }
+
+  /**
+   * Stops treating as inert each key that {@code steps} use otherwise than the recording does, and
+   * makes the code that shares it live. Returns the first key that changed the set, if any.
+   */
+  public Optional<Resource> addChangedKeys(List<RunStep> steps) {
+    if (scope == Scope.WHOLE || scope == Scope.SINGLE_KEY) {
+      return Optional.empty();
+    }
+    List<Resource> keys =
+        new ArrayList<>(inertKeys.listDeviations(steps.stream().map(RunStep::event).toList()));
+    keys.addAll(listUnwrittenConstants(steps));
+    int previousSize = entryIds.size();
+    boolean affectsSearch =
+        keys.stream()
+            .anyMatch(key -> inertKeys.isCacheFill(key) || sharedKeys.countActors(key) > 1);
+    keys.forEach(inertKeys::removeKey);
+    for (int actor = 0; actor < source.eventsByActor().size(); actor++) {
+      for (Resource key : keys) {
+        sharedKeys.streamAccessors(actor, key).filter(this::canRun).forEach(this::addPathTo);
+      }
+    }
+    if (!keys.isEmpty()) {
+      addDependents();
+    }
+    return keys.stream().findFirst().filter(key -> affectsSearch || entryIds.size() > previousSize);
+  }
+
+  /**
+   * Lists the constants that a stub's recorded reply rests on, but that live code did not write.
+   */
+  private List<Resource> listUnwrittenConstants(List<RunStep> steps) {
+    List<Resource> keys = new ArrayList<>();
+    for (RunStep stub : steps) {
+      if (stub.execution() == RunStep.Execution.RECORDED && stub.actorIndex() >= 0) {
+        listConstantsReadBehind(stub).stream()
+            .filter(
+                key ->
+                    sharedKeys
+                        .streamAccessors(stub.actorIndex(), key)
+                        .anyMatch(event -> Events.isWrite(event) && contains(event)))
+            .filter(
+                key ->
+                    steps.stream()
+                        .filter(step -> step.actorIndex() == stub.actorIndex())
+                        .flatMap(step -> step.event().accesses().stream())
+                        .noneMatch(
+                            access -> access.type().isWrite() && access.resource().overlaps(key)))
+            .forEach(keys::add);
+      }
+    }
+    return keys;
+  }
+
+  private List<Resource> listConstantsReadBehind(RunStep stub) {
+    List<Event> events = source.eventsByActor().get(stub.actorIndex());
+    return events.stream()
+        .filter(call -> call.kind() == EventKind.CALL && call.site().equals(stub.event().site()))
+        .filter(call -> call.operation().target().equals(stub.event().operation().target()))
+        .flatMap(
+            call ->
+                recording.getTrace(call.position().traceId()).events().stream()
+                    .filter(event -> event.getPath().isInside(call.getPath())))
+        .flatMap(event -> event.accesses().stream())
+        .filter(access -> access.type() == AccessType.READ)
+        .map(Access::resource)
+        .filter(inertKeys::isConstant)
+        .map(Resource::withoutField)
+        .distinct()
+        .toList();
   }
 
   /**
@@ -192,13 +385,38 @@ public final class LiveSet {
       previousSize = entryIds.size();
       List<Event> liveEvents = actorEvents.stream().filter(this::contains).toList();
       liveEvents.stream()
-          .filter(event -> event.kind() == EventKind.CALL && isForwarded(event))
+          .filter(event -> event.kind() == EventKind.CALL)
+          .filter(call -> isForwarded(call) || mayChangeLiveMemory(call))
           .flatMap(call -> recording.findCalleeEntry(call).stream())
           .forEach(this::addPathTo);
-      actorEvents.stream()
-          .filter(event -> liveEvents.stream().anyMatch(live -> shareKey(event, live)))
-          .forEach(this::addPathTo);
+      if (scope != Scope.SINGLE_KEY) {
+        liveEvents.stream().flatMap(sharedKeys::streamDependents).forEach(this::addPathTo);
+      }
+      if (scope != Scope.WHOLE && scope != Scope.SINGLE_KEY) {
+        liveEvents.stream()
+            .flatMap(this::streamMessagePeers)
+            .filter(this::canRun)
+            .forEach(this::addPathTo);
+      }
     }
+  }
+
+  /** A stub cannot release a lock that another route of a live process took in memory. */
+  private boolean mayChangeLiveMemory(Event call) {
+    return scope != Scope.WHOLE
+        && scope != Scope.SINGLE_KEY
+        && recording.findCalleeEntry(call).map(Event::origin).filter(origins::contains).isPresent();
+  }
+
+  /** Streams the actors' deliveries of a publish, or their publish of a delivery. */
+  private Stream<Event> streamMessagePeers(Event event) {
+    return Events.isPublish(event)
+        ? recording.listDeliveries(event).stream().filter(actorEvents::contains)
+        : findOwnPublish(event).stream();
+  }
+
+  private Optional<Event> findOwnPublish(Event delivery) {
+    return recording.findPublish(delivery).filter(actorEvents::contains);
   }
 
   private void addPathTo(Event event) {
@@ -217,31 +435,7 @@ public final class LiveSet {
             });
   }
 
-  boolean canRun(Event event) {
-    return recording
-        .streamEnclosingEntries(event)
-        .allMatch(entry -> inCatalog.test(entry.origin().service()));
-  }
-
-  /** Fleet-wide counters and logs, which everything only adds to, would make every service live. */
-  private static boolean shareKey(Event first, Event second) {
-    return Events.hasAccessPair(
-        first,
-        second,
-        (access, other) ->
-            access.resource().withoutField().equals(other.resource().withoutField())
-                && !areIndependent(access, other));
-  }
-
-  private static boolean areIndependent(Access first, Access second) {
-    return first.type() == second.type()
-        && (first.type() == AccessType.READ
-            || first.type() == AccessType.APPEND
-            || (first.isUnitIncrement() && second.isUnitIncrement()));
-  }
-
-  void addRequired(List<Event> events) {
-    events.forEach(this::addPathTo);
-    addDependents();
+  private boolean canRun(Event event) {
+    return source.canRun(event);
   }
 }

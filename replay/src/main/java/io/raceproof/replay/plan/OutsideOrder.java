@@ -64,6 +64,9 @@ public final class OutsideOrder {
     this.plan = plan;
     this.keepsUnlikelyEdges = keepsUnlikelyEdges;
     consumers = new Consumers(plan.recording());
+    if (plan.liveSet().getScope().entersSubtrees()) {
+      return;
+    }
     for (int receiver = 0; receiver < plan.actors().size(); receiver++) {
       for (int sender = 0; sender < plan.actors().size(); sender++) {
         if (sender != receiver) {
@@ -116,13 +119,47 @@ public final class OutsideOrder {
                     .allMatch(late -> isCertainlyOrdered(early, late, received)));
   }
 
+  /** Lists the stubbed calls whose replies keep the order of two accesses that may conflict. */
+  List<Event> listOrderingCalls() {
+    List<Event> coupled = plan.liveSet().listAnchors(plan.contested(), /* withCoupled= */ true);
+    return plan.eventsByActor().stream()
+        .flatMap(
+            received ->
+                received.stream()
+                    .filter(input -> input.kind() == EventKind.CALL)
+                    .filter(
+                        input ->
+                            listEdges(input).stream()
+                                .anyMatch(edge -> ordersConflict(edge, input, received, coupled))))
+        .toList();
+  }
+
+  private boolean ordersConflict(
+      Edge edge, Event input, List<Event> received, List<Event> coupled) {
+    List<Event> earlier =
+        coupled.stream()
+            .filter(plan.eventsByActor().get(edge.sender)::contains)
+            .filter(
+                early -> isInOtherTrace(early, edge.output) || precedesOutput(early, edge.output))
+            .toList();
+    return coupled.stream()
+        .filter(received::contains)
+        .filter(late -> isInOtherTrace(input, late) || Events.precedes(input, late))
+        .anyMatch(late -> earlier.stream().anyMatch(early -> Events.conflict(early, late)));
+  }
+
+  /** Labels do not order a publisher's steps and those of its deliveries. */
+  private static boolean isInOtherTrace(Event first, Event second) {
+    return first.position().traceId() != second.position().traceId();
+  }
+
   /**
    * Whether a certain edge leads from {@code early} to an input in {@code received} that precedes
    * {@code late}.
    */
   private boolean isCertainlyOrdered(Event early, Event late, List<Event> received) {
     return received.stream()
-        .filter(input -> precedes(input, late))
+        .filter(input -> Events.precedes(input, late))
         .flatMap(input -> listEdges(input).stream())
         .anyMatch(
             edge ->
@@ -135,15 +172,7 @@ public final class OutsideOrder {
             && event.getPath().isInside(output.getPath().getParent())
             && !event.task().detached()
             && event.position().endMicros() <= output.position().endMicros()
-        : event.equals(output) || precedes(event, output);
-  }
-
-  private static boolean precedes(Event earlier, Event later) {
-    return earlier.position().traceId() == later.position().traceId()
-        && earlier.position().label().precedes(later.position().label())
-        && !later.position().label().unjoined().contains(earlier.getPath())
-        // A call's reply follows the work behind it.
-        && !(earlier.kind() == EventKind.CALL && later.getPath().isInside(earlier.getPath()));
+        : event.equals(output) || Events.precedes(event, output);
   }
 
   private void addEdges(int sender, int receiver) {
@@ -256,7 +285,9 @@ public final class OutsideOrder {
                 .anyMatch(access -> access.resource().overlaps(plan.contested()));
     if (read.kind() != EventKind.COMMAND
         || read.accesses().stream().noneMatch(access -> access.type() == AccessType.READ)
-        || !actorEvents.stream().filter(contested).allMatch(access -> precedes(read, access))) {
+        || !actorEvents.stream()
+            .filter(contested)
+            .allMatch(access -> Events.precedes(read, access))) {
       return false;
     }
     String result = read.operation().response().toUtf8();
@@ -306,7 +337,7 @@ public final class OutsideOrder {
    * output}.
    */
   private boolean isDisproved(Event output, List<Event> sent, Event input, List<Event> received) {
-    List<Event> reads = received.stream().filter(read -> precedes(input, read)).toList();
+    List<Event> reads = received.stream().filter(read -> Events.precedes(input, read)).toList();
     return sent.stream()
         .filter(write -> precedesOutput(write, output))
         .anyMatch(
@@ -346,7 +377,7 @@ public final class OutsideOrder {
   private static Stream<Access> streamAccessesUpTo(
       Event last, List<Event> events, Resource resource) {
     return events.stream()
-        .filter(event -> event.equals(last) || precedes(event, last))
+        .filter(event -> event.equals(last) || Events.precedes(event, last))
         .flatMap(event -> event.accesses().stream())
         .filter(access -> access.resource().equals(resource));
   }
@@ -415,7 +446,7 @@ public final class OutsideOrder {
 
   private boolean isOutsideCall(Event event) {
     return event.kind() == EventKind.CALL
-        && !plan.liveSet().isForwarded(event)
+        && plan.liveSet().isOutside(event)
         && Events.findDependencyKind(event, plan.declarations()) != Dependency.Kind.QUERY;
   }
 

@@ -174,7 +174,7 @@ public final class Planner {
         : roots;
   }
 
-  private ReplayPlan createPlan(ActorSet actors) {
+  private static List<List<Event>> assignEvents(Recording recording, ActorSet actors) {
     List<List<Event>> eventsByActor =
         Stream.<List<Event>>generate(ArrayList::new).limit(actors.size() + 1L).toList();
     Set<Long> assignedTraceIds =
@@ -199,10 +199,17 @@ public final class Planner {
           .events()
           .forEach(event -> addWithDeliveries(recording, event, events, assignedTraceIds));
     }
-    LiveSet liveSet = new LiveSet(recording, eventsByActor, declarations, inCatalog);
-    liveSet.addRequired(
+    return eventsByActor;
+  }
+
+  private ReplayPlan createPlan(ActorSet actors) {
+    List<List<Event>> eventsByActor = assignEvents(recording, actors);
+    List<Event> required =
         Stream.concat(Stream.of(first, second), actors.followUps().stream().map(FollowUp::creation))
-            .toList());
+            .toList();
+    LiveSet liveSet =
+        LiveSet.select(
+            new PlanSource(recording, eventsByActor, declarations, inCatalog, required, null));
 
     return new ReplayPlan(
         recording,
@@ -226,23 +233,69 @@ public final class Planner {
       Predicate<String> inCatalog,
       Predicate<Event> required) {
     Recording recording = new Recording(traces);
-    Trace trace = recording.getTrace(traceId);
-    List<List<Event>> eventsByActor = List.of(new ArrayList<>(), List.of());
-    Set<Long> assignedTraceIds = new HashSet<>(Set.of(traceId));
-    trace
-        .events()
-        .forEach(
-            event -> addWithDeliveries(recording, event, eventsByActor.get(0), assignedTraceIds));
-    LiveSet liveSet = new LiveSet(recording, eventsByActor, parent.declarations(), inCatalog);
-    liveSet.addRequired(
-        eventsByActor.get(0).stream().filter(required).filter(liveSet::canRun).toList());
+    ActorSet actors =
+        new ActorSet.Traces(List.of(recording.getTrace(traceId).findRootEntry().orElseThrow()));
+    List<List<Event>> eventsByActor = assignEvents(recording, actors);
+    LiveSet whole =
+        new LiveSet(
+            createProbeSource(parent, recording, eventsByActor, inCatalog, required), Scope.WHOLE);
     return new ReplayPlan(
         recording,
         parent.declarations(),
         parent.contested(),
-        new ActorSet.Traces(List.of(trace.findRootEntry().orElseThrow())),
+        actors,
         eventsByActor,
-        liveSet,
+        whole.isSmall() ? whole : whole.withScope(Scope.RECORDED_ORDER),
+        parent.argumentNoise(),
+        List.of());
+  }
+
+  private static PlanSource createProbeSource(
+      ReplayPlan parent,
+      Recording recording,
+      List<List<Event>> eventsByActor,
+      Predicate<String> inCatalog,
+      Predicate<Event> required) {
+    return new PlanSource(
+        recording,
+        eventsByActor,
+        parent.declarations(),
+        inCatalog,
+        eventsByActor.get(0).stream()
+            .filter(required)
+            .filter(event -> PlanSource.canRun(recording, inCatalog, event))
+            .toList(),
+        null);
+  }
+
+  /** Plans the actors of {@code parent} from their roots in {@code subtrees}. */
+  static ReplayPlan planSubtrees(
+      ReplayPlan parent,
+      Recording subtrees,
+      List<Event> required,
+      OmittedCallers callers,
+      Scope scope) {
+    ActorSet actors =
+        new ActorSet.Traces(
+            parent.actors().roots().stream()
+                .map(root -> subtrees.findRoot(root).orElseThrow())
+                .toList());
+    List<List<Event>> eventsByActor = assignEvents(subtrees, actors);
+    return new ReplayPlan(
+        subtrees,
+        parent.declarations(),
+        parent.contested(),
+        actors,
+        eventsByActor,
+        new LiveSet(
+            new PlanSource(
+                subtrees,
+                eventsByActor,
+                parent.declarations(),
+                parent.liveSet().getCatalog(),
+                required,
+                callers),
+            scope),
         parent.argumentNoise(),
         List.of());
   }

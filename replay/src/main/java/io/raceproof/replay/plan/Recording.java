@@ -142,6 +142,20 @@ public final class Recording {
         .filter(entry -> entry.kind() == EventKind.ENTRY);
   }
 
+  /** Returns the entry in whose process {@code event} ran. */
+  public Optional<Event> findEnclosingEntry(Event event) {
+    for (int depth = event.getPath().depth() - 1; depth >= 0; depth--) {
+      Event entry =
+          eventsById.get(
+              new EventId(
+                  event.position().traceId(), event.getPath().getPrefix(depth).appendStep(0)));
+      if (entry != null && entry.kind() == EventKind.ENTRY) {
+        return Optional.of(entry);
+      }
+    }
+    return Optional.empty();
+  }
+
   /** Whether the trace of {@code root} saw a value that the other wrote, and not the reverse. */
   boolean followsByValues(Event root, Event otherRoot) {
     return readsFrom(root, otherRoot) && !readsFrom(otherRoot, root);

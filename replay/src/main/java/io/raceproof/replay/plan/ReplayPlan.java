@@ -114,6 +114,46 @@ public record ReplayPlan(
         recording, declarations, contested, actors, eventsByActor, liveSet, argumentNoise, order);
   }
 
+  /** Returns this plan with the live set of {@code scope}, which must not be the subtrees'. */
+  public ReplayPlan withScope(Scope scope) {
+    ReplayPlan plan =
+        new ReplayPlan(
+            recording,
+            declarations,
+            contested,
+            actors,
+            eventsByActor,
+            liveSet.withScope(scope),
+            argumentNoise,
+            issueOrder);
+    boolean grown = scope == Scope.FEASIBLE_ORDER;
+    while (grown) {
+      grown = plan.liveSet.addWholeCallees(new OutsideOrder(plan).listOrderingCalls());
+    }
+    return plan;
+  }
+
+  /** Whether the search can leave the order of the accesses to {@code resource} to chance. */
+  public boolean ignoresOrderOf(Resource resource) {
+    return (liveSet.getScope() == Scope.SINGLE_KEY || liveSet.getInertKeys().contains(resource))
+        && !resource.overlaps(contested);
+  }
+
+  /** Whether the runs give {@code command} its recorded result in any schedule. */
+  public boolean keepsRecordedResult(Event command) {
+    return liveSet.getScope() == Scope.SINGLE_KEY
+        && command.accesses().stream().noneMatch(access -> access.resource().overlaps(contested));
+  }
+
+  /**
+   * Whether schedules count {@code operation}. What only a cache miss causes would shift the counts
+   * from run to run.
+   */
+  public boolean isCounted(Event operation) {
+    return !liveSet.getScope().ignoresCacheMisses()
+        || !liveSet.getInertKeys().followsCacheMiss(operation, this::ignoresOrderOf);
+  }
+
   public List<Integer> listActors() {
     return IntStream.range(0, actors.size()).boxed().toList();
   }

@@ -2,13 +2,11 @@ package io.raceproof.replay.proof;
 
 import io.raceproof.invariant.InvariantEvaluator;
 import io.raceproof.protocol.config.Declarations;
-import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.finding.Bundle;
 import io.raceproof.protocol.finding.Certificate;
 import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.finding.Verdict;
-import io.raceproof.protocol.image.BuildId;
 import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.ReaderSource;
@@ -16,10 +14,13 @@ import io.raceproof.replay.plan.Commutativity;
 import io.raceproof.replay.plan.OutsideOrder;
 import io.raceproof.replay.plan.Planner;
 import io.raceproof.replay.plan.ReplayPlan;
+import io.raceproof.replay.plan.Scope;
 import io.raceproof.replay.schedule.LiveSetGrewException;
 import io.raceproof.replay.schedule.RunContext;
 import io.raceproof.replay.schedule.RunResult;
 import io.raceproof.replay.schedule.Schedule;
+import io.raceproof.replay.schedule.SliceEscapedException;
+import io.raceproof.replay.slice.SliceSearch;
 import io.raceproof.sandbox.testbed.Testbed;
 import io.raceproof.stores.api.StoreSet;
 import java.io.IOException;
@@ -28,7 +29,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -301,23 +301,45 @@ public final class Prover {
             ProcessReuse.WARM,
             null);
     Verdict verdict = ORDERED;
+    ReplayPlan explored = plan;
     if (!pair || !rulesOutHarm(plan, new OutsideOrder(plan))) {
       if (pair && rerunProof == null && doActorsCommute(plan)) {
         return new ParallelLists(plan, readers).findDoubt().orElse(COMMUTING);
       }
-      if (anomalous) {
-        // An anomaly is often a harm, whose proof would wait for a second start.
-        testbed.preferFreshProcesses(plan.liveSet().getOrigins());
-      }
-      verdict = explorePlan(plan, options);
+      SliceSearch.Result result = exploreSlices(plan, options, anomalous);
+      verdict = result.verdict();
+      explored = result.plan();
     }
     // A read of one column and a write of another show no anomaly, and may do harm all the same.
     return rerunProof == null
             && pair
             && verdict.dismissesWitness()
-            && needsUnlikelyOrder(plan, options)
+            && needsUnlikelyOrder(explored, options)
         ? UNCERTAIN_OUTSIDE_ORDER
         : verdict;
+  }
+
+  private SliceSearch.Result exploreSlices(
+      ReplayPlan plan, Exploration.Options options, boolean anomalous) {
+    SliceSearch.Result result =
+        new SliceSearch(
+                plan,
+                slice -> {
+                  if (anomalous && slice.liveSet().getScope().expectsProof()) {
+                    // An anomaly is often a harm, whose proof would wait for a second start.
+                    testbed.preferFreshProcesses(slice.liveSet().getOrigins());
+                  }
+                  return explorePlan(slice, options);
+                })
+            .findVerdict(
+                !options.recordedBuild()
+                    ? SliceSearch.Expectation.RERUN
+                    : anomalous ? SliceSearch.Expectation.ANOMALY : SliceSearch.Expectation.NONE);
+    if (result.verdict() instanceof Verdict.Reproduced) {
+      Scope scope = result.plan().liveSet().getScope();
+      lastPlanSelector = lastPlanSelector.andThen(variant -> variant.withScope(scope));
+    }
+    return result;
   }
 
   private static boolean doActorsCommute(ReplayPlan plan) {
@@ -331,7 +353,15 @@ public final class Prover {
     return new OutsideOrder(plan).isStricterThan(likely)
         && !rulesOutHarm(plan, likely)
         && !doActorsCommute(plan)
-        && !explorePlan(plan, options.withOutsideOrder(likely)).dismissesWitness();
+        && !isCleared(plan, options.withOutsideOrder(likely));
+  }
+
+  private boolean isCleared(ReplayPlan plan, Exploration.Options options) {
+    try {
+      return explorePlan(plan, options).dismissesWitness();
+    } catch (SliceEscapedException harm) {
+      return false;
+    }
   }
 
   /** A rerun starts from the proof's own value, which need not be the one that its actors read. */
@@ -354,30 +384,10 @@ public final class Prover {
 
   private Verdict explorePlan(ReplayPlan plan, Exploration.Options options) {
     try {
-      for (Origin origin : plan.liveSet().getOrigins()) {
-        if (!testbed.canStartService(origin.service())) {
-          throw new SandboxException(
-              "The catalog has no entry for service " + origin.service(),
-              "services: {" + origin.service() + ": {command: [java, -jar, FILE]}}");
-        }
-      }
       lastReuse = options.reuse();
       RunContext context = RunContext.start(testbed, stores, plan, options.recordedBuild());
-      for (Origin origin :
-          options.recordedBuild() ? plan.liveSet().getOrigins() : Set.<Origin>of()) {
-        if (!origin.buildDigest().isEmpty()
-            && !testbed
-                .getBuildDigest(origin)
-                .equals(BuildId.parse(origin.buildDigest()).classDigest())) {
-          throw new SandboxException(
-              "The catalog's build of "
-                  + origin.service()
-                  + " has digest "
-                  + testbed.getBuildDigest(origin)
-                  + ", but production ran "
-                  + origin.buildDigest(),
-              "point services." + origin.service() + ".command or image at the deployed build");
-        }
+      if (options.recordedBuild()) {
+        context.checkBuilds();
       }
       CheckedCounter.Limit limit = options.goal().limit();
       RunContext start = startFromLimit(context, limit);
@@ -392,7 +402,9 @@ public final class Prover {
         lastHarmfulSchedule = exploration.getHarmfulSchedule();
         lastLimit = limit;
       }
-      return verdict.dismissesWitness() && options.isFirstSearch()
+      return verdict.dismissesWitness()
+              && options.isFirstSearch()
+              && plan.liveSet().getScope() != Scope.RECORDED_ORDER
           ? new ThresholdSearch(
                   context,
                   options,

@@ -14,10 +14,12 @@ import io.raceproof.protocol.run.StoreState;
 import io.raceproof.protocol.run.StoredValue;
 import io.raceproof.replay.plan.Events;
 import io.raceproof.replay.plan.ReplayPlan;
+import io.raceproof.replay.plan.Scope;
 import io.raceproof.replay.schedule.LiveSetGrewException;
 import io.raceproof.replay.schedule.RunContext;
 import io.raceproof.replay.schedule.RunResult;
 import io.raceproof.replay.schedule.Schedule;
+import io.raceproof.replay.schedule.SliceEscapedException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -140,6 +142,10 @@ final class SuspectJudge {
 
   /** Judges {@code suspect}, and records a doubt if it is undecided. */
   Optional<Proof> proveHarm(Schedule schedule, RunResult suspect) throws IOException {
+    if (plan.liveSet().getScope() == Scope.SINGLE_KEY && suspect.doubt() == null) {
+      // The search has checked that the run equals a serial one.
+      return Optional.empty();
+    }
     TrialJudge trial = obtainTrial();
     if (hasSerialContestedState(suspect)
         && foreignHarms.stream()
@@ -232,6 +238,7 @@ final class SuspectJudge {
    */
   private Optional<Proof> reproduceRace(TrialJudge.JudgedRun run, Predicate<Proof> condition)
       throws IOException {
+    SliceEscapedException.requireProvingScope(plan);
     TrialJudge judge = obtainTrial();
     return reproduction
         .reproduceHarm(judge, judge.completeJudgment(run), condition)

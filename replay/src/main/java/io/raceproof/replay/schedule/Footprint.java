@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * What one command or call of a run may touch.
@@ -75,6 +76,14 @@ record Footprint(int actor, String stepKey, List<Access> accesses, List<Access> 
       }
     }
     return accesses;
+  }
+
+  Footprint omitResources(Predicate<Resource> resourceFilter) {
+    return new Footprint(
+        actor,
+        stepKey,
+        accesses.stream().filter(access -> !resourceFilter.test(access.resource())).toList(),
+        latentAccesses);
   }
 
   Dependence findDependence(Footprint other) {

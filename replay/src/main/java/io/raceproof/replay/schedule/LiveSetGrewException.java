@@ -4,7 +4,7 @@ package io.raceproof.replay.schedule;
 public final class LiveSetGrewException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 
-  public LiveSetGrewException(String route) {
-    super(route + " needs its real callee");
+  public LiveSetGrewException(String routeOrKey) {
+    super(routeOrKey + " needs a service that was stubbed");
   }
 }

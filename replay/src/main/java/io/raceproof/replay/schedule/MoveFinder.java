@@ -245,7 +245,8 @@ final class MoveFinder {
   private void releaseCommand(Gate.Command gate) throws IOException {
     Event command = gate.event();
     Optional<Event> recorded = context.counterparts().findRecorded(log.peekKey(command));
-    if (schedule.mode() == Schedule.Mode.FIDELITY && recorded.isPresent()) {
+    if ((schedule.mode() == Schedule.Mode.FIDELITY || plan.keepsRecordedResult(command))
+        && recorded.isPresent()) {
       context.stores().restoreObservedValues(recorded.get());
     }
     context

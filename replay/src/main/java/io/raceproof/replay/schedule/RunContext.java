@@ -1,5 +1,8 @@
 package io.raceproof.replay.schedule;
 
+import io.raceproof.protocol.event.Origin;
+import io.raceproof.protocol.finding.SandboxException;
+import io.raceproof.protocol.image.BuildId;
 import io.raceproof.replay.plan.OutsideOrder;
 import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.sandbox.testbed.Testbed;
@@ -96,9 +99,37 @@ public record RunContext(
         extrapolated);
   }
 
+  /**
+   * Throws {@link SandboxException} unless each live process runs the build that production ran.
+   */
+  public void checkBuilds() {
+    for (Origin origin : plan.liveSet().getOrigins()) {
+      if (!origin.buildDigest().isEmpty()
+          && !testbed
+              .getBuildDigest(origin)
+              .equals(BuildId.parse(origin.buildDigest()).classDigest())) {
+        throw new SandboxException(
+            "The catalog's build of "
+                + origin.service()
+                + " has digest "
+                + testbed.getBuildDigest(origin)
+                + ", but production ran "
+                + origin.buildDigest(),
+            "point services." + origin.service() + ".command or image at the deployed build");
+      }
+    }
+  }
+
   /** Starts the plan's stores and processes. */
   public static RunContext start(
       Testbed testbed, StoreSet stores, ReplayPlan plan, boolean recordedBuild) throws IOException {
+    for (Origin origin : plan.liveSet().getOrigins()) {
+      if (!testbed.canStartService(origin.service())) {
+        throw new SandboxException(
+            "The catalog has no entry for service " + origin.service(),
+            "services: {" + origin.service() + ": {command: [java, -jar, FILE]}}");
+      }
+    }
     Seed seed = stores.deriveSeed(plan.recording().listTraces(), plan.liveSet()::contains);
     testbed.startProcesses(plan.liveSet().getOrigins());
     return new RunContext(

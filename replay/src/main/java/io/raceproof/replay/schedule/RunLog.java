@@ -9,6 +9,7 @@ import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.run.RunStep;
 import io.raceproof.replay.plan.ActorSet;
 import io.raceproof.replay.plan.Events;
+import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.sandbox.testbed.Gate;
 import io.raceproof.stores.api.UnknownRead;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ import java.util.Set;
 
 /** The steps of a run in progress, and which actor each belongs to. Not thread-safe. */
 final class RunLog {
+  private final ReplayPlan plan;
   private final Counterparts counterparts;
   private final StepKeys keys = new StepKeys();
   private final List<RunStep> completedSteps = new ArrayList<>();
@@ -37,9 +39,10 @@ final class RunLog {
   private ActorSet actors;
   private List<UnknownRead> unknownReads = List.of();
 
-  RunLog(ActorSet actors, Counterparts counterparts) {
+  RunLog(ReplayPlan plan, Counterparts counterparts) {
+    this.plan = plan;
     this.counterparts = counterparts;
-    this.actors = actors;
+    actors = plan.actors();
   }
 
   int findActor(Event event) {
@@ -107,7 +110,9 @@ final class RunLog {
     RunStep step = new RunStep(actor, keys.takeKey(actor, event), event, execution);
     releasedSteps.put(event.getId(), step);
     performedKeys.add(step.stepKey());
-    operationCounts.merge(actor, 1, Integer::sum);
+    if (plan.isCounted(event)) {
+      operationCounts.merge(actor, 1, Integer::sum);
+    }
     if (actors instanceof ActorSet.Branches branches
         && counterparts.findRecorded(step.stepKey()).isEmpty()) {
       actors = branches.withExtraStep(event);
@@ -171,9 +176,9 @@ final class RunLog {
     return completedSteps;
   }
 
-  /** Returns the commands and calls in order of release. */
+  /** Returns the counted commands and calls in order of release. */
   List<RunStep> listOperations() {
-    return List.copyOf(releasedSteps.values());
+    return releasedSteps.values().stream().filter(step -> plan.isCounted(step.event())).toList();
   }
 
   /**

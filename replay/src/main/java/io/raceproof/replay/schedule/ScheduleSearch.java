@@ -4,6 +4,7 @@ import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.run.RunStep;
 import io.raceproof.replay.plan.Events;
 import io.raceproof.replay.plan.ReplayPlan;
+import io.raceproof.replay.plan.Scope;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -33,9 +34,13 @@ public final class ScheduleSearch {
 
   private static final int MAX_PRODUCTION_RUN_COUNT = 3;
 
+  /** That scope only looks for the harm that production showed, and another one clears the race. */
+  private static final int MAX_RECORDED_ORDER_RUN_COUNT = 8;
+
   private final ReplayPlan plan;
   private final Counterparts counterparts;
   private final int actorCount;
+  private final Optional<SubtreeCheck> subtrees;
   private final List<Interleaving> explored = new ArrayList<>();
   private final List<List<Footprint>> runs = new ArrayList<>();
 
@@ -58,6 +63,9 @@ public final class ScheduleSearch {
   private @Nullable Schedule currentProduction;
   private int productionRunCount;
 
+  /** Among many stubs, hardly any other schedule takes production's path through the caches. */
+  private boolean startsWithProduction;
+
   /**
    * Runs the later operation of {@code race} before {@code delayed}, of the earlier one's actor.
    */
@@ -78,7 +86,9 @@ public final class ScheduleSearch {
     this.plan = plan;
     this.counterparts = counterparts;
     actorCount = plan.actors().size();
+    subtrees = plan.liveSet().findOmittedCallers().map(callers -> new SubtreeCheck(plan, callers));
     pendingProduction = estimateProductionSchedule(plan, counterparts);
+    startsWithProduction = plan.liveSet().getScope() == Scope.RECORDED_ORDER;
   }
 
   /** Returns every order of every non-empty subset of {@code actors}, shortest first. */
@@ -99,7 +109,7 @@ public final class ScheduleSearch {
     for (int actor : plan.listActors()) {
       plan.eventsByActor().get(actor).stream()
           .filter(event -> event.kind() == EventKind.COMMAND || event.kind() == EventKind.CALL)
-          .filter(plan.liveSet()::contains)
+          .filter(event -> plan.liveSet().contains(event) && plan.isCounted(event))
           .sorted(Events.BY_START)
           .map(
               event ->
@@ -123,11 +133,20 @@ public final class ScheduleSearch {
   /** Makes {@code schedule} precede all others. */
   public void addFirstSchedule(Schedule schedule) {
     initialSchedules.addFirst(schedule);
+    startsWithProduction = false;
   }
 
-  /** Continues the search from a run of all actors. */
+  /** Continues the search from a serial run of all actors. */
   public void addRun(RunResult result) {
-    List<Footprint> footprints = Footprint.listAll(result);
+    subtrees.ifPresent(check -> check.checkSerialRun(result.run()));
+    addFootprints(result);
+  }
+
+  private void addFootprints(RunResult result) {
+    List<Footprint> footprints =
+        Footprint.listAll(result).stream()
+            .map(footprint -> footprint.omitResources(plan::ignoresOrderOf))
+            .toList();
     runs.add(footprints);
     addInterleaving(footprints);
   }
@@ -141,7 +160,12 @@ public final class ScheduleSearch {
   /** Reports the run of the {@code schedule} that {@link #takeSchedule} has just returned. */
   public void addResult(Schedule schedule, RunResult result) {
 
-    addRun(result);
+    if (schedule.segments().isEmpty()) {
+      addRun(result);
+    } else {
+      subtrees.ifPresent(check -> check.checkInterleavedRun(result.run()));
+      addFootprints(result);
+    }
     orderWaits.put(explored.get(explored.size() - 1), result.orderWaits());
     if (result.blocked()) {
       blockedRuns.put(schedule, runs.get(runs.size() - 1));
@@ -165,6 +189,10 @@ public final class ScheduleSearch {
 
   /** Returns the next schedule to run, or nothing once the search has ended. */
   public Optional<Schedule> takeSchedule() {
+    if (plan.liveSet().getScope() == Scope.RECORDED_ORDER
+        && takenSchedules.size() >= MAX_RECORDED_ORDER_RUN_COUNT) {
+      return Optional.empty();
+    }
     Schedule schedule;
     do {
       schedule = pollSchedule();
@@ -177,6 +205,9 @@ public final class ScheduleSearch {
       reviewReversal(currentReversal);
     }
     currentReversal = null;
+    if (startsWithProduction && pendingProduction != null) {
+      return takeProductionSchedule();
+    }
     if (!initialSchedules.isEmpty()) {
       return initialSchedules.remove();
     }
@@ -191,12 +222,16 @@ public final class ScheduleSearch {
         && (next == null
             || next.preemptionCount > 1
             || takenSchedules.size() >= MAX_RUNS_BEFORE_PRODUCTION)) {
-      currentProduction = pendingProduction;
-      pendingProduction = null;
-      return currentProduction;
+      return takeProductionSchedule();
     }
     currentReversal = reversals.poll();
     return next == null ? null : OperationOrder.createSchedule(next.turns, actorCount);
+  }
+
+  private @Nullable Schedule takeProductionSchedule() {
+    currentProduction = pendingProduction;
+    pendingProduction = null;
+    return currentProduction;
   }
 
   /** Continues from a run that did not follow {@code reversal}. */

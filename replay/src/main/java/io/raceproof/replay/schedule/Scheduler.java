@@ -36,6 +36,7 @@ public final class Scheduler {
       try {
         RunLog log = createLog(context);
         RunResult result = executeRun(context, schedule, captureStates, log, List.of());
+        checkInertKeys(context.plan(), schedule, result);
         if (!testRandomKeys(context, schedule, log)) {
           List<RunStep> steps = result.run().steps();
           List<Placeholder> untested =
@@ -62,6 +63,16 @@ public final class Scheduler {
       }
       if (fresh) {
         context.testbed().restartProcesses();
+      }
+    }
+  }
+
+  /** An experiment alters values on purpose, and a fidelity run restores production's. */
+  private static void checkInertKeys(ReplayPlan plan, Schedule schedule, RunResult result) {
+    if (!schedule.alteredInputs() && schedule.mode() != Schedule.Mode.FIDELITY) {
+      Optional<Resource> key = plan.liveSet().addChangedKeys(result.run().steps());
+      if (key.isPresent()) {
+        throw new LiveSetGrewException(key.get().key());
       }
     }
   }
@@ -95,7 +106,7 @@ public final class Scheduler {
   }
 
   private static RunLog createLog(RunContext context) {
-    return new RunLog(context.plan().actors(), context.counterparts());
+    return new RunLog(context.plan(), context.counterparts());
   }
 
   /**

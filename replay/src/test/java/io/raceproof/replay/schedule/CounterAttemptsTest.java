@@ -46,7 +46,7 @@ class CounterAttemptsTest {
             .filter(event -> event.kind() == EventKind.COMMAND)
             .sorted(Events.BY_START)
             .toList();
-    RunLog log = new RunLog(plan.actors(), new Counterparts(plan));
+    RunLog log = new RunLog(plan, new Counterparts(plan));
     commands.subList(0, commands.size() - 1).forEach(log::addCompletion);
     return log.isSpinning(commands.get(commands.size() - 1));
   }

@@ -1,0 +1,187 @@
+package io.raceproof.replay.slice;
+
+import io.raceproof.oracle.outcome.Messages;
+import io.raceproof.protocol.config.Declarations;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.finding.Certificate;
+import io.raceproof.protocol.finding.Decision;
+import io.raceproof.protocol.finding.Evidence;
+import io.raceproof.protocol.finding.FindingState;
+import io.raceproof.protocol.finding.Reporting;
+import io.raceproof.protocol.finding.SandboxException;
+import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.run.Run;
+import io.raceproof.protocol.witness.Anomaly;
+import io.raceproof.protocol.witness.Candidate;
+import io.raceproof.protocol.witness.ReaderSource;
+import io.raceproof.replay.plan.Planner;
+import io.raceproof.replay.plan.ReplayPlan;
+import io.raceproof.replay.plan.Scope;
+import io.raceproof.replay.plan.SubtreePlanner;
+import io.raceproof.replay.schedule.LiveSetGrewException;
+import io.raceproof.replay.schedule.RunContext;
+import io.raceproof.replay.schedule.Schedule;
+import io.raceproof.replay.schedule.Scheduler;
+import io.raceproof.sandbox.testbed.Testbed;
+import io.raceproof.stores.api.StoreSet;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Proves a race without its callers where they are many, or fail in the sandbox. Only a race that
+ * production showed counts then, because that record stands in for the callers. Its bundle holds
+ * the cut traces. Not thread-safe.
+ *
+ * @param prover decides a candidate from its roots
+ */
+public record CallerBypass(
+    Testbed testbed,
+    StoreSet stores,
+    Declarations declarations,
+    BiFunction<Candidate, ReaderSource, Verdict> prover) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CallerBypass.class);
+
+  /** A bundle with its callers can show a fix in one of them, which is worth a few processes. */
+  private static final int MAX_KEPT_CALLER_COUNT = 4;
+
+  public Verdict proveCandidate(Candidate candidate, ReaderSource readers) {
+    Optional<CallerCut> deepest = findDeepestCut(candidate);
+    Optional<Verdict> report =
+        deepest
+            .filter(cut -> candidate.witness().anomaly() != Anomaly.NONE && isLongChain(cut))
+            .flatMap(cut -> proveBelowCut(cut, candidate, readers))
+            .filter(CallerBypass::isIndependentReport);
+    if (report.isPresent()) {
+      return report.get();
+    }
+    Verdict verdict = prover.apply(candidate, readers);
+    return deepest
+        .filter(cut -> mayHideProof(verdict))
+        .flatMap(cut -> findCutBelowFault(cut, candidate))
+        .flatMap(cut -> proveBelowCut(cut, candidate, readers))
+        .orElse(verdict);
+  }
+
+  private Optional<CallerCut> findDeepestCut(Candidate candidate) {
+    try {
+      return planPair(candidate)
+          .filter(plan -> candidate.missingEvidence().isEmpty() && SubtreePlanner.canEnter(plan))
+          .map(plan -> CallerCut.findDeepest(plan.withScope(Scope.RECORDED_ORDER)))
+          .filter(cut -> cut.countCallers() > 0);
+    } catch (SandboxException unplannable) {
+      return Optional.empty();
+    }
+  }
+
+  private Optional<ReplayPlan> planPair(Candidate candidate) {
+    return new Planner(candidate, declarations, testbed::canStartService).planPair();
+  }
+
+  private static boolean isLongChain(CallerCut cut) {
+    CallerRecord callers = new CallerRecord(cut);
+    return cut.listCallers(0).stream().map(Event::origin).distinct().count() > MAX_KEPT_CALLER_COUNT
+        && !cut.plan().liveSet().getInertKeys().contains(cut.plan().contested())
+        && callers.isSymmetric()
+        && callers.forwardsClientData();
+  }
+
+  private Optional<Verdict> proveBelowCut(
+      CallerCut cut, Candidate candidate, ReaderSource readers) {
+    if (!new CallerRecord(cut).showsNoReaction()) {
+      return Optional.empty();
+    }
+    Verdict verdict = prover.apply(cut.applyTo(candidate), cut.applyTo(readers));
+    LOGGER.debug("below {} callers: {}", cut.countCallers(), verdict.getClass().getSimpleName());
+    return Optional.of(verdict).filter(CallerBypass::isObserved);
+  }
+
+  /** A caller that gets the same response in every run cannot tell the runs apart. */
+  private static boolean isIndependentReport(Verdict verdict) {
+    if (!(verdict instanceof Verdict.Reproduced reproduced)) {
+      return false;
+    }
+    Certificate certificate = Objects.requireNonNull(reproduced.proof().certificate());
+    return Reporting.PROVEN.deriveState(reproduced.proof().assessment(), Decision.UNDECIDED)
+            == FindingState.CONFIRMED
+        && CallerRecord.hasInvariantResponses(certificate);
+  }
+
+  private static boolean isObserved(Verdict verdict) {
+    return verdict instanceof Verdict.Reproduced reproduced
+        && reproduced.proof().evidence() == Evidence.OBSERVED;
+  }
+
+  /** The worker fetches a missing operation first, which may be all that a caller lacks. */
+  private static boolean mayHideProof(Verdict verdict) {
+    return verdict instanceof Verdict.Inconclusive doubt
+        ? doubt.missingOperation() == null
+        : !verdict.dismissesWitness() && !isObserved(verdict);
+  }
+
+  /** Returns the cut that keeps the most callers that work, if some caller does not. */
+  private Optional<CallerCut> findCutBelowFault(CallerCut deepest, Candidate candidate) {
+    if (reachesContestedKey(candidate) || !reachesContestedKey(deepest.applyTo(candidate))) {
+      return Optional.empty();
+    }
+    return IntStream.range(1, deepest.countCallers())
+        .mapToObj(deepest::limitCallers)
+        .filter(cut -> reachesContestedKey(cut.applyTo(candidate)))
+        .findFirst()
+        .or(() -> Optional.of(deepest));
+  }
+
+  /** Whether each actor, alone and with the values that it read, gets there without an error. */
+  private boolean reachesContestedKey(Candidate candidate) {
+    ReplayPlan plan = planPair(candidate).orElseThrow();
+    while (true) {
+      try {
+        RunContext context = RunContext.start(testbed, stores, plan, /* recordedBuild= */ true);
+        context.checkBuilds();
+        return runActors(context) || runOnFreshProcesses(context);
+      } catch (LiveSetGrewException e) {
+        LOGGER.debug("testing the callers again: {}", e.getMessage());
+      } catch (SandboxException e) {
+        return false;
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+
+  /** A warm caller may only remember the request. */
+  private boolean runOnFreshProcesses(RunContext context) throws IOException {
+    testbed.restartProcesses();
+    return runActors(context);
+  }
+
+  private static boolean runActors(RunContext context) throws IOException {
+    ReplayPlan plan = context.plan();
+    for (int actor : plan.listActors()) {
+      Run run =
+          Scheduler.executeSchedule(
+                  context, new Schedule(Schedule.Mode.FIDELITY, List.of(), List.of(actor)), false)
+              .run();
+      Event root = plan.actors().roots().get(actor);
+      if (run.streamEvents()
+              .flatMap(event -> event.accesses().stream())
+              .noneMatch(access -> plan.isContested(access.resource().key()))
+          || (!isServerError(root)
+              && run.streamEvents()
+                  .anyMatch(event -> event.getId().equals(root.getId()) && isServerError(event)))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean isServerError(Event entry) {
+    return Messages.decodeResponse(entry).filter(response -> response.status() >= 500).isPresent();
+  }
+}

@@ -1,0 +1,213 @@
+package com.example.slice;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import redis.clients.jedis.HostAndPort;
+import redis.clients.jedis.RedisClient;
+import redis.clients.jedis.params.SetParams;
+
+/**
+ * One of six services, which serve {@code /SCENARIO/STEP/ID} with an amount as the body. Each step
+ * appends to a trimmed log, so every service shares a key. The arguments are the first service's
+ * port, this service's index and Redis's port. With {@code BROKEN} set, it answers 500.
+ */
+public record CheckoutShop(RedisClient redis, HttpClient client, int firstPort, int index) {
+  public static final List<String> SERVICES =
+      List.of("gateway", "pricing", "fraud", "turns", "ledger", "wallet");
+
+  /** A request with this amount waits in the fraud service, so it misses the other's window. */
+  public static final int SLOW_AMOUNT = 45;
+
+  private static final String DONE = "done";
+  private static final String REFUSED = "refused";
+  private static final int WORK_MILLIS = 300;
+  private static final Semaphore TURN = new Semaphore(1);
+
+  private record Order(String scenario, String id, int amount) {
+    String getKey(String suffix) {
+      return scenario + suffix + ":" + id;
+    }
+  }
+
+  public static void main(String[] arguments) throws IOException {
+    CheckoutShop shop =
+        new CheckoutShop(
+            RedisClient.create(new HostAndPort("127.0.0.1", Integer.parseInt(arguments[2]))),
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build(),
+            Integer.parseInt(arguments[0]),
+            Integer.parseInt(arguments[1]));
+    HttpServer server =
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), shop.firstPort + shop.index),
+            0);
+    server.setExecutor(Executors.newCachedThreadPool());
+    server.createContext("/", shop::handleExchange);
+    server.start();
+  }
+
+  private void handleExchange(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      if (System.getenv("BROKEN") != null) {
+        exchange.sendResponseHeaders(500, -1);
+        return;
+      }
+      String[] path = exchange.getRequestURI().getPath().substring(1).split("/", -1);
+      String body = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
+      redis.rpush("log:" + SERVICES.get(index), path[1]);
+      redis.ltrim("log:" + SERVICES.get(index), -100, -1);
+      String result = handleStep(path[1], new Order(path[0], path[2], Integer.parseInt(body)));
+      exchange.sendResponseHeaders(result.equals(REFUSED) ? 409 : 200, result.length());
+      exchange.getResponseBody().write(result.getBytes(StandardCharsets.UTF_8));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private String handleStep(String step, Order order) throws IOException, InterruptedException {
+    return switch (step) {
+      case "checkout" -> checkOut(order);
+      case "relay" -> callService(SERVICES.get(index + 1), index == 4 ? "debit" : "relay", order);
+      case "price" -> readPriceThroughCache(order);
+      case "screen" -> screenOrder(order);
+      case "debit" -> debitWallet(order);
+      case "take" -> takeUnit(order);
+      case "admit" -> admitOnce(order);
+      case "enter" -> enterTurn();
+      case "leave" -> leaveTurn();
+      case "copy" -> storeAmount(order, "-copy");
+      case "store" -> storeAmount(order, "");
+      default -> DONE;
+    };
+  }
+
+  private String checkOut(Order order) throws IOException, InterruptedException {
+    if (order.scenario.equals("chain")) {
+      return callService("pricing", "relay", order);
+    }
+    callService("pricing", "price", order);
+    callService("ledger", "note", order);
+    callService("turns", "note", order);
+    callService("fraud", "screen", order);
+    return switch (order.scenario) {
+      case "oversold" -> callService("wallet", "take", order);
+      case "guarded" ->
+          callService("turns", "admit", order).equals(DONE)
+              ? callService("wallet", "debit", order)
+              : DONE;
+      case "serialized" -> debitInTurn(order);
+      case "copied" -> storeWithCopy(order);
+      case "reversed" -> takeOrRestore(order);
+      default -> callService("wallet", "debit", order);
+    };
+  }
+
+  private String readPriceThroughCache(Order order) throws InterruptedException {
+    String price = redis.get(order.getKey("-cache"));
+    if (price == null) {
+      price = redis.get("price");
+      Thread.sleep(WORK_MILLIS);
+      redis.set(order.getKey("-cache"), price, SetParams.setParams().ex(600));
+    }
+    return price;
+  }
+
+  private static String screenOrder(Order order) throws InterruptedException {
+    Thread.sleep(order.amount == SLOW_AMOUNT ? 3 * WORK_MILLIS : 0);
+    return DONE;
+  }
+
+  private String debitWallet(Order order) throws InterruptedException {
+    int balance = Integer.parseInt(redis.get(order.getKey("")));
+    Thread.sleep(WORK_MILLIS);
+    redis.set(order.getKey(""), Integer.toString(balance - order.amount));
+    return DONE;
+  }
+
+  private String takeUnit(Order order) throws InterruptedException {
+    if (Integer.parseInt(redis.get(order.getKey(""))) < order.amount) {
+      return REFUSED;
+    }
+    Thread.sleep(WORK_MILLIS);
+    redis.decrBy(order.getKey(""), order.amount);
+    return DONE;
+  }
+
+  /** Two requests can both pass, and the lost update behind this then leaves the right balance. */
+  private String admitOnce(Order order) throws InterruptedException {
+    if (redis.get(order.getKey("-seen")) != null) {
+      return REFUSED;
+    }
+    redis.get("price");
+    Thread.sleep(WORK_MILLIS);
+    redis.set(order.getKey("-seen"), "1", SetParams.setParams().ex(600));
+    return DONE;
+  }
+
+  /** No command shows this lock. */
+  private String debitInTurn(Order order) throws IOException, InterruptedException {
+    callService("turns", "enter", order);
+    String result = callService("wallet", "debit", order);
+    callService("turns", "leave", order);
+    return result;
+  }
+
+  private static String enterTurn() throws InterruptedException {
+    TURN.acquire();
+    return DONE;
+  }
+
+  private static String leaveTurn() {
+    TURN.release();
+    return DONE;
+  }
+
+  /** Each write is atomic by itself. */
+  private String storeWithCopy(Order order) throws IOException, InterruptedException {
+    Thread.sleep(order.amount % 2 == 1 ? WORK_MILLIS : 0);
+    callService("wallet", "store", order);
+    Thread.sleep(order.amount % 2 == 1 ? 0 : 2 * WORK_MILLIS);
+    return callService("ledger", "copy", order);
+  }
+
+  private String storeAmount(Order order, String suffix) {
+    redis.set(order.getKey(suffix), Integer.toString(order.amount));
+    return DONE;
+  }
+
+  private String takeOrRestore(Order order) throws IOException, InterruptedException {
+    if (callService("wallet", "take", order).equals(REFUSED)) {
+      return REFUSED;
+    }
+    if (Integer.parseInt(redis.get(order.getKey(""))) >= 0) {
+      return DONE;
+    }
+    redis.incrBy(order.getKey(""), order.amount);
+    return REFUSED;
+  }
+
+  private String callService(String service, String step, Order order)
+      throws IOException, InterruptedException {
+    URI uri =
+        URI.create(
+            "http://127.0.0.1:%d/%s/%s/%s"
+                .formatted(firstPort + SERVICES.indexOf(service), order.scenario, step, order.id));
+    return client
+        .send(
+            HttpRequest.newBuilder(uri)
+                .POST(HttpRequest.BodyPublishers.ofString(Integer.toString(order.amount)))
+                .build(),
+            HttpResponse.BodyHandlers.ofString())
+        .body();
+  }
+}

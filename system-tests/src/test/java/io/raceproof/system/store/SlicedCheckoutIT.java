@@ -1,0 +1,184 @@
+package io.raceproof.system.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.example.slice.CheckoutShop;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.raceproof.protocol.json.Json;
+import io.raceproof.system.ServiceFixture;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import redis.clients.jedis.Jedis;
+
+/** Checkouts cross six services that all share keys, and their replays run only a few of them. */
+class SlicedCheckoutIT extends ServiceFixture {
+  private static final int BALANCE = 100;
+
+  private final int redisPort = servicePort + 9;
+  private final HttpClient client = HttpClient.newHttpClient();
+  private int nextId = 1000;
+
+  @Test
+  void sliceGivesTheVerdictOfTheWholeTraces() throws IOException {
+    Path configuration = startShop(catalog -> {});
+    raceUntil("lost", 30, 30, 70);
+    raceUntil("chain", 30, 30, 70);
+    raceUntil("oversold", 60, 70, -30);
+    raceUntil("guarded", 30, 30, 70);
+    raceUntil("serialized", 30, 20, 50);
+    raceUntil("delayed", 30, CheckoutShop.SLOW_AMOUNT, 25);
+    raceUntil("copied", 30, 31, 31);
+
+    awaitWhileRunning()
+        .untilAsserted(
+            () -> {
+              JsonNode findings = saveFindings();
+              assertThat(listKeys(findings, "pending")).isSubsetOf("log");
+              assertThat(listKeys(findings, REPRODUCED))
+                  .contains("lost", "chain", "oversold", "delayed", "copied")
+                  .doesNotContain("serialized");
+              assertThat(listKeys(findings, "confirmed"))
+                  .contains("lost", "chain", "oversold")
+                  .doesNotContain("guarded");
+              assertThat(listKeys(findings, "refuted")).contains("lost-cache");
+              assertThat(listKeys(findings, "refuted|inconclusive")).contains("serialized");
+            });
+    assertThat(listLiveServices("oversold")).containsOnly("gateway", "wallet");
+    assertThat(listLiveServices("chain")).containsOnly("wallet");
+    assertThat(rerunReport("oversold", configuration)).isEqualTo(1);
+    assertThat(rerunReport("chain", configuration)).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void faultyGatewayDoesNotBlockTheProofBelowIt(boolean missing) throws IOException {
+    Path configuration =
+        startShop(
+            catalog ->
+                catalog.compute(
+                    "gateway",
+                    (name, entry) -> missing ? null : createEntry(0, Map.of("BROKEN", "1"))));
+    raceUntil("oversold", 60, 70, -30);
+    awaitWhileRunning().until(() -> List.of(30, 40).contains(raceOrders("reversed", 60, 70)));
+
+    awaitWhileRunning()
+        .untilAsserted(
+            () -> {
+              JsonNode findings = saveFindings();
+              assertThat(listKeys(findings, "pending")).isSubsetOf("log");
+              assertThat(listKeys(findings, REPRODUCED)).containsOnly("oversold");
+              assertThat(listKeys(findings, "confirmed")).contains("oversold");
+              assertThat(listKeys(findings, "inconclusive")).contains("reversed");
+            });
+    assertThat(listLiveServices("oversold")).containsOnly("wallet");
+    assertThat(rerunReport("oversold", configuration)).isEqualTo(1);
+  }
+
+  private Path startShop(Consumer<Map<String, Object>> catalogEdit) throws IOException {
+    startProcess("redis", "redis-server", "--bind", "127.0.0.1", "--port", redisPort, "--save", "");
+    waitForPort(redisPort);
+    try (Jedis redis = new Jedis("127.0.0.1", redisPort)) {
+      redis.set("price", "1999");
+    }
+    Map<String, Object> catalog = new HashMap<>();
+    List<String> services = CheckoutShop.SERVICES;
+    services.forEach(name -> catalog.put(name, createEntry(services.indexOf(name), Map.of())));
+    catalogEdit.accept(catalog);
+    Path configuration = directory.resolve("cluster.json");
+    Json.MAPPER.writeValue(configuration.toFile(), Map.of("services", catalog));
+    startCluster(configuration);
+    for (String name : services) {
+      startInstrumented(name, listArguments(services.indexOf(name)));
+    }
+    IntStream.range(0, services.size()).forEach(index -> waitForPort(servicePort + index));
+    return configuration;
+  }
+
+  private Map<String, Object> createEntry(int index, Map<String, String> environment) {
+    List<String> command =
+        Stream.concat(JAVA.stream(), listArguments(index).stream().map(String::valueOf)).toList();
+    return Map.of("command", command, "port", servicePort + index, "env", environment);
+  }
+
+  private void raceUntil(String scenario, int firstAmount, int secondAmount, int balance) {
+    awaitWhileRunning().until(() -> raceOrders(scenario, firstAmount, secondAmount) == balance);
+  }
+
+  /** Sends two concurrent checkouts for a new wallet, and returns its final balance. */
+  private int raceOrders(String scenario, int firstAmount, int secondAmount) {
+    int id = nextId++;
+    URI uri = URI.create("http://127.0.0.1:" + servicePort + "/" + scenario + "/checkout/" + id);
+    try (Jedis redis = new Jedis("127.0.0.1", redisPort)) {
+      redis.set(scenario + ":" + id, Integer.toString(BALANCE));
+      Stream.of(firstAmount, secondAmount)
+          .map(amount -> HttpRequest.BodyPublishers.ofString(amount.toString()))
+          .map(body -> HttpRequest.newBuilder(uri).POST(body).build())
+          .map(request -> client.sendAsync(request, HttpResponse.BodyHandlers.discarding()))
+          .toList()
+          .forEach(CompletableFuture::join);
+      return Integer.parseInt(redis.get(scenario + ":" + id));
+    }
+  }
+
+  private JsonNode saveFindings() throws IOException {
+    JsonNode findings = listFindings();
+    Files.writeString(directory.resolve("findings.json"), findings.toPrettyString());
+    return findings;
+  }
+
+  private static List<String> listKeys(JsonNode findings, String state) {
+    return findings
+        .valueStream()
+        .filter(finding -> finding.required("state").asText().matches(state))
+        .flatMap(finding -> finding.required("resources").valueStream())
+        .map(key -> key.asText().split(":", 2)[0])
+        .toList();
+  }
+
+  private String findReportId(String scenario) throws IOException {
+    return listReproduced().stream()
+        .filter(finding -> finding.required("resources").toString().contains(scenario + ":"))
+        .findFirst()
+        .orElseThrow()
+        .required("id")
+        .asText();
+  }
+
+  private List<String> listLiveServices(String scenario) throws IOException {
+    return runRaceproof("show", findReportId(scenario), "--json", getApiOption())
+        .findValue("live_services")
+        .findValuesAsText("service");
+  }
+
+  private int rerunReport(String scenario, Path configuration) throws IOException {
+    Path bundle = directory.resolve(scenario + ".bundle");
+    assertThat(
+            getExitStatus("export", findReportId(scenario), "--output=" + bundle, getApiOption()))
+        .isZero();
+    return getExitStatus("replay", bundle, "--config=" + configuration);
+  }
+
+  private List<Object> listArguments(int index) {
+    return List.of("-cp", CLASS_PATH, CheckoutShop.class.getName(), servicePort, index, redisPort);
+  }
+
+  @Override
+  protected List<Object> listArguments() {
+    return listArguments(0);
+  }
+}
