@@ -4,6 +4,7 @@ import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.sandbox.archive.ClassList;
 import io.raceproof.sandbox.testbed.ServiceCheck;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -11,14 +12,15 @@ import org.jspecify.annotations.Nullable;
  * The result of one {@link HostRequest}. At most one of {@code verdict} and {@code check} is set.
  *
  * @param warmServices the services that have a running process
- * @param buildPaths the files and directories from which the host has started services
+ * @param buildPaths by service, the files and directories from which the host has started it since
+ *     the previous reply
  * @param storeCount the number of running private store servers
  */
 public record HostReply(
     @Nullable Verdict verdict,
     @Nullable ServiceCheck check,
     Set<String> warmServices,
-    Set<String> buildPaths,
+    Map<String, Set<String>> buildPaths,
     int storeCount,
     List<ClassList> classLists)
     implements HostMessage {}

@@ -3,6 +3,7 @@ package io.raceproof.replay.host;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.raceproof.protocol.config.Declarations;
+import io.raceproof.protocol.config.ServiceEntry;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.finding.Bundle;
 import io.raceproof.protocol.finding.Verdict;
@@ -10,6 +11,8 @@ import io.raceproof.protocol.image.UnpackedImage;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.replay.proof.ProvenCauses;
 import io.raceproof.sandbox.archive.ClassArchive;
+import io.raceproof.sandbox.redeploy.BuildManifest;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,16 +26,20 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(HostRequest.CheckService.class),
   @JsonSubTypes.Type(HostRequest.SupplyReaders.class),
   @JsonSubTypes.Type(HostRequest.SupplyImage.class),
+  @JsonSubTypes.Type(HostRequest.SupplyChunk.class),
+  @JsonSubTypes.Type(HostRequest.ReplaceBuilds.class),
   @JsonSubTypes.Type(HostRequest.SetArchives.class)
 })
 public sealed interface HostRequest {
-  /** Lists the services that the request may start, apart from readers. */
+  /** Lists the services that the request may start, apart from readers that it has yet to find. */
   default Set<String> listServices() {
     if (this instanceof ProveCandidate prove) {
       return prove.candidate().getBuildDigests().keySet();
     }
     if (this instanceof RerunBundle rerun) {
-      return rerun.bundle().candidate().getBuildDigests().keySet();
+      Set<String> services = new HashSet<>(rerun.bundle().candidate().getBuildDigests().keySet());
+      services.addAll(rerun.bundle().proof().listServices());
+      return services;
     }
     return this instanceof CheckService check ? Set.of(check.service()) : Set.of();
   }
@@ -52,6 +59,14 @@ public sealed interface HostRequest {
 
   /** Answers a {@link HostMessage.ImageQuery}. */
   record SupplyImage(@Nullable UnpackedImage image, Verdict.@Nullable Inconclusive failure)
+      implements HostRequest {}
+
+  /** Answers a {@link HostMessage.ChunkQuery}. */
+  record SupplyChunk(String base64) implements HostRequest {}
+
+  /** A reply with a verdict says why the host cannot run the new builds, and must be replaced. */
+  record ReplaceBuilds(
+      Map<String, ServiceEntry> catalog, Set<String> services, BuildManifest manifest)
       implements HostRequest {}
 
   record CheckService(String service) implements HostRequest {}

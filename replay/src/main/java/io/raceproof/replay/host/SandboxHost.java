@@ -17,6 +17,7 @@ import io.raceproof.replay.redact.TokenAliases;
 import io.raceproof.replay.slice.CallerBypass;
 import io.raceproof.sandbox.build.BuildSelector;
 import io.raceproof.sandbox.build.ImageLocks;
+import io.raceproof.sandbox.redeploy.BuildInstaller;
 import io.raceproof.sandbox.testbed.ClassSharing;
 import io.raceproof.sandbox.testbed.LocalTestbed;
 import io.raceproof.sandbox.testbed.ProcessPool;
@@ -27,7 +28,6 @@ import io.raceproof.stores.api.StoreEnvironment;
 import io.raceproof.stores.api.StoreNames;
 import io.raceproof.stores.api.StoreRelocation;
 import io.raceproof.stores.api.StoreSet;
-import java.io.File;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -35,6 +35,8 @@ import java.io.PrintStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -61,6 +63,11 @@ public final class SandboxHost {
   private final ImageLocks imageLocks;
   private final BuildSelector builds;
   private final ReaderSource workerReaders;
+
+  /** Null without isolation, where the host sees the current files. */
+  private final @Nullable BuildInstaller installer;
+
+  /** Shared with the testbed and the stores. It changes only between jobs. */
   private final Map<String, ServiceEntry> catalog;
 
   /** Knows the secrets of the current job. */
@@ -69,14 +76,16 @@ public final class SandboxHost {
   private SandboxHost(TestbedSettings settings, WorkerQueries worker) throws IOException {
     workerReaders = worker;
     imageLocks = new ImageLocks(worker);
-    builds = new BuildSelector(settings.catalog(), imageLocks);
-    catalog = settings.catalog();
+    installer =
+        settings.isolated() ? new BuildInstaller(worker, settings.memoryLimitBytes() / 4) : null;
+    catalog = Collections.synchronizedMap(new LinkedHashMap<>(settings.catalog()));
+    builds = new BuildSelector(catalog, imageLocks);
     redactor = new OutputRedactor(catalog, List.of());
     stores =
         new StoreSet(
             new StoreEnvironment(
-                Path.of(settings.scratchDirectory()), settings.catalog(), builds::listClassPaths));
-    testbed = new LocalTestbed(settings, stores, workerReaders, builds);
+                Path.of(settings.scratchDirectory()), catalog, builds::listClassPaths));
+    testbed = new LocalTestbed(settings.withCatalog(catalog), stores, workerReaders, builds);
     stores.setRouteListener(testbed.getRouter()::addRoute);
   }
 
@@ -162,6 +171,9 @@ public final class SandboxHost {
                       .rerunBundle(bundle.withCandidate(candidate))),
           null);
     }
+    if (request instanceof HostRequest.ReplaceBuilds replacement) {
+      return createReply(replaceBuilds(replacement), null);
+    }
     if (request instanceof HostRequest.SetArchives archives) {
       testbed.getProcessPool().getClassSharing().setArchives(archives.archivesByService());
       return createReply(null, null);
@@ -169,6 +181,22 @@ public final class SandboxHost {
     ServiceCheck check = testbed.checkService(((HostRequest.CheckService) request).service());
     redactor.scanText(check.detail() + " " + check.unansweredCalls());
     return createReply(null, redactor.maskRecord(check, ServiceCheck.class));
+  }
+
+  /** Returns null if the host now runs the new builds. */
+  private @Nullable Verdict replaceBuilds(HostRequest.ReplaceBuilds replacement) {
+    try {
+      testbed.discardBuilds(replacement.services());
+      if (installer != null) {
+        installer.installFiles(replacement.manifest());
+      }
+    } catch (IOException | UncheckedIOException | SandboxException e) {
+      return new Verdict.Inconclusive(e.toString(), "start a new sandbox");
+    }
+    catalog.keySet().retainAll(replacement.catalog().keySet());
+    catalog.putAll(replacement.catalog());
+    stores.forgetBuilds();
+    return null;
   }
 
   private Verdict replayCandidate(
@@ -256,9 +284,8 @@ public final class SandboxHost {
 
   private void enforceMemoryLimit(TestbedSettings settings) {
     testbed.getProcessPool().enforceMemoryLimit();
-    // The upper layers of all overlays share one file system in memory, which only an exit frees.
-    File overlay = new File("/tmp");
-    long writtenBytes = overlay.getTotalSpace() - overlay.getFreeSpace();
+    // Only an exit frees what services have written.
+    long writtenBytes = BuildInstaller.measureWrittenBytes();
     if (settings.isolated() && writtenBytes > settings.memoryLimitBytes() / 2) {
       exitWithFailure(
           Thread.currentThread(),
@@ -273,7 +300,7 @@ public final class SandboxHost {
         verdict,
         check,
         pool.listWarmServices(),
-        pool.listBuildPaths(),
+        pool.takeBuildPaths(),
         stores.countServers(),
         pool.getClassSharing().takeClassLists());
   }

@@ -7,15 +7,17 @@ import io.raceproof.protocol.image.ImageRequest;
 import io.raceproof.protocol.image.UnpackedImage;
 import io.raceproof.protocol.witness.ReaderSource;
 import io.raceproof.sandbox.build.ImageSource;
+import io.raceproof.sandbox.redeploy.BuildInstaller;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 
 /** Asks the worker for what a job needs. Any thread may call it while a job runs. */
 record WorkerQueries(JsonPipe pipe, BlockingQueue<HostRequest> requests)
-    implements ReaderSource, ImageSource {
+    implements ReaderSource, ImageSource, BuildInstaller.FileSource {
   @Override
   public List<Trace> findReaders(List<Resource> keys) {
     var reply = (HostRequest.SupplyReaders) sendQuery(new HostMessage.ReaderQuery(keys));
@@ -32,6 +34,12 @@ record WorkerQueries(JsonPipe pipe, BlockingQueue<HostRequest> requests)
       throw new SandboxException(reply.failure());
     }
     return Optional.ofNullable(reply.image());
+  }
+
+  @Override
+  public byte[] readChunk(String path, long offset) {
+    var reply = (HostRequest.SupplyChunk) sendQuery(new HostMessage.ChunkQuery(path, offset));
+    return Base64.getDecoder().decode(reply.base64());
   }
 
   private synchronized HostRequest sendQuery(HostMessage query) {

@@ -1,5 +1,6 @@
 package io.raceproof.replay.worker;
 
+import io.raceproof.protocol.codec.FormatException;
 import io.raceproof.protocol.config.ServiceEntry;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.finding.Verdict;
@@ -15,6 +16,7 @@ import io.raceproof.replay.host.JsonPipe;
 import io.raceproof.sandbox.archive.ArchiveCache;
 import io.raceproof.sandbox.archive.ClassArchive;
 import io.raceproof.sandbox.isolation.Isolation;
+import io.raceproof.sandbox.isolation.MountPlan;
 import io.raceproof.sandbox.isolation.PrivatePaths;
 import io.raceproof.sandbox.testbed.BuildFingerprints;
 import io.raceproof.sandbox.testbed.CatalogPaths;
@@ -22,29 +24,34 @@ import io.raceproof.sandbox.testbed.SandboxLog;
 import io.raceproof.sandbox.testbed.TestbedSettings;
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
-import java.time.Instant;
+import java.time.Duration;
+import java.util.Base64;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The worker's end of one confined host JVM. One thread sends requests; any thread may call {@link
  * #close()}.
  */
 final class HostProcess implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(HostProcess.class);
   private static final int MAX_STORE_COUNT = 24;
+  private static final int CHUNK_BYTES = 1 << 20;
   private static final long EXIT_TIMEOUT_SECONDS = 10;
   private static final Set<String> INHERITED_VARIABLES =
       Set.of("PATH", "HOME", "JAVA_HOME", "LANG", "LC_ALL", "TZ", SandboxLog.VARIABLE);
@@ -52,24 +59,20 @@ final class HostProcess implements AutoCloseable {
   /** An isolated sandbox has its own, empty one. The short path suits Unix sockets. */
   private static final String PRIVATE_DIRECTORY = "/run";
 
-  private final Map<String, ServiceEntry> catalog;
-  private final WorkerImages images;
-  private final BuildFingerprints builds;
-  private final Map<String, Long> startFingerprints;
-  private final long startSchemaHash;
-
-  /** The services whose files the host may have opened. */
-  private final Set<String> usedServices = new HashSet<>();
-
-  /** For each path that a process was started from, the file that it then led to. */
-  private final Map<String, Optional<Path>> realPaths = new HashMap<>();
-
-  private final Instant startTime = Instant.now();
+  private final SandboxOptions options;
+  private final HostBuilds builds;
+  private final List<Path> classPath = splitPathList(System.getProperty("java.class.path"));
+  private final MountPlan mounts;
   private final @Nullable Path temporaryDirectory;
   private final @Nullable ArchiveCache archives;
   private final Process process;
   private final JsonPipe pipe;
   private volatile Set<String> warmServices = Set.of();
+
+  private WorkerImages images;
+
+  /** The only files that the host may ask for. */
+  private Set<String> offeredPaths = Set.of();
 
   private Map<String, ClassArchive> sentArchives = Map.of();
   private int storeCount;
@@ -82,23 +85,20 @@ final class HostProcess implements AutoCloseable {
       @Nullable ArchiveCache archives,
       BuildFingerprints builds)
       throws IOException {
-    this.builds = builds;
-    startFingerprints = builds.computeFingerprints(catalog);
-    startSchemaHash = builds.hashSchemas(catalog.values());
+    this.options = options;
+    this.builds = new HostBuilds(builds, catalog);
     this.archives = archives;
-    this.catalog = catalog;
     images = new WorkerImages(options.images(), catalog);
     boolean isolated = options.isolation() != Isolation.NONE;
     temporaryDirectory = isolated ? null : Files.createTempDirectory("raceproof-");
-    List<Path> classPath = splitPathList(System.getProperty("java.class.path"));
+    Set<Path> visiblePaths = listVisiblePaths(catalog);
+    PrivatePaths privatePaths = listPrivatePaths();
+    mounts = new MountPlan(visiblePaths, privatePaths);
     ProcessBuilder builder =
         new ProcessBuilder(
                 options
                     .isolation()
-                    .wrapCommand(
-                        buildCommand(classPath),
-                        listVisiblePaths(options, classPath),
-                        listPrivatePaths(options, classPath)))
+                    .wrapCommand(buildCommand(classPath), visiblePaths, privatePaths))
             .redirectError(ProcessBuilder.Redirect.INHERIT);
     builder.environment().keySet().retainAll(INHERITED_VARIABLES);
     process = builder.start();
@@ -140,13 +140,15 @@ final class HostProcess implements AutoCloseable {
       message = pipe.readMessage(HostMessage.class);
     }
     warmServices = reply.warmServices();
-    usedServices.addAll(warmServices);
-    reply.buildPaths().forEach(path -> realPaths.computeIfAbsent(path, HostProcess::findRealPath));
+    reply.buildPaths().forEach(builds::addBuildPaths);
     storeCount = reply.storeCount();
     return reply;
   }
 
-  private HostRequest answerQuery(HostMessage query, ReaderSource readers) {
+  private HostRequest answerQuery(HostMessage query, ReaderSource readers) throws IOException {
+    if (query instanceof HostMessage.ChunkQuery chunk) {
+      return readChunk(chunk);
+    }
     if (query instanceof HostMessage.ImageQuery imageQuery) {
       HostRequest.SupplyImage answer = images.answerQuery(imageQuery.image());
       Verdict.Inconclusive failure = answer.failure();
@@ -160,6 +162,17 @@ final class HostProcess implements AutoCloseable {
           readers.findReaders(((HostMessage.ReaderQuery) query).keys()), null);
     } catch (SandboxException e) {
       return new HostRequest.SupplyReaders(List.of(), e.toVerdict());
+    }
+  }
+
+  private HostRequest readChunk(HostMessage.ChunkQuery query) throws IOException {
+    if (!offeredPaths.contains(query.path())) {
+      throw new IOException("the host asked for " + query.path() + ", which no manifest lists");
+    }
+    try (InputStream input = Files.newInputStream(Path.of(query.path()))) {
+      input.skipNBytes(query.offset());
+      return new HostRequest.SupplyChunk(
+          Base64.getEncoder().encodeToString(input.readNBytes(CHUNK_BYTES)));
     }
   }
 
@@ -187,29 +200,50 @@ final class HostProcess implements AutoCloseable {
   }
 
   /**
-   * Whether the host runs the current builds of {@code currentCatalog}. Both its warm processes and
-   * its overlay mounts keep a replaced file's old content. The next request needs {@code services}.
+   * Gives the host the current builds of {@code catalog}, which ends only the changed services'
+   * processes. Returns false if the host must be replaced. The next request needs {@code services}.
    */
-  boolean isCurrent(Map<String, ServiceEntry> currentCatalog, Collection<String> services) {
-    addUsedServices(services);
-    Map<String, ServiceEntry> used = new HashMap<>(currentCatalog);
-    used.keySet().retainAll(usedServices);
-    Map<String, Long> expected = new HashMap<>(startFingerprints);
-    expected.keySet().retainAll(usedServices);
-    return process.isAlive()
-        && catalog.equals(currentCatalog)
-        && builds.computeFingerprints(used).equals(expected)
-        && builds.hashSchemas(catalog.values()) == startSchemaHash
-        // A launch script hides its class path from the fingerprint.
-        && realPaths.entrySet().stream()
-            .allMatch(
-                path ->
-                    findRealPath(path.getKey()).equals(path.getValue())
-                        && !hasChangedSinceStart(Path.of(path.getKey())));
+  boolean updateBuilds(Map<String, ServiceEntry> catalog, Collection<String> services) {
+    if (!process.isAlive() || !builds.hasCurrentSchemas(catalog)) {
+      return false;
+    }
+    Set<String> changedServices = builds.listChangedServices(catalog, services);
+    if (changedServices.isEmpty()) {
+      return true;
+    }
+    Future<?> killTask = killAfter(options.jobTimeout());
+    try {
+      images = new WorkerImages(options.images(), catalog);
+      if (!mounts.hasSameMounts(new MountPlan(listVisiblePaths(catalog), listPrivatePaths()))) {
+        return false;
+      }
+      HostRequest.ReplaceBuilds request =
+          builds.planReplacement(catalog, changedServices, mounts::showsPath);
+      offeredPaths = request.manifest().files().keySet();
+      Verdict refusal = exchangeMessages(request, ReaderSource.NONE).verdict();
+      LOGGER.debug(
+          "new builds of {} in a running sandbox: {}",
+          changedServices,
+          refusal == null ? "installed" : refusal);
+      return refusal == null;
+    } catch (IOException | UncheckedIOException | FormatException e) {
+      LOGGER.debug("cannot install new builds of " + changedServices + " in a running sandbox", e);
+      return false;
+    } finally {
+      offeredPaths = Set.of();
+      killTask.cancel(false);
+    }
   }
 
   void addUsedServices(Collection<String> services) {
-    usedServices.addAll(services);
+    builds.addUsedServices(services);
+  }
+
+  /** Kills the host after {@code timeout}, unless the result is cancelled first. */
+  Future<?> killAfter(Duration timeout) {
+    return CompletableFuture.runAsync(
+        () -> ProcessTrees.killTree(process),
+        CompletableFuture.delayedExecutor(timeout.toNanos(), TimeUnit.NANOSECONDS));
   }
 
   @Override
@@ -217,33 +251,6 @@ final class HostProcess implements AutoCloseable {
     ProcessTrees.killTree(process);
     if (temporaryDirectory != null) {
       Directories.deleteTree(temporaryDirectory);
-    }
-  }
-
-  private static Optional<Path> findRealPath(String path) {
-    try {
-      return Optional.of(Path.of(path).toRealPath());
-    } catch (IOException absent) {
-      return Optional.empty();
-    }
-  }
-
-  private boolean hasChangedSinceStart(Path root) {
-    if (!Files.exists(root)) {
-      return false;
-    }
-    try (Stream<Path> paths = Files.walk(root, FileVisitOption.FOLLOW_LINKS)) {
-      for (Path path : paths.toList()) {
-        boolean isCode =
-            path.toString().endsWith(".class") || (path.equals(root) && Files.isRegularFile(path));
-        if (isCode
-            && ((FileTime) Files.getAttribute(path, "unix:ctime")).toInstant().isAfter(startTime)) {
-          return true;
-        }
-      }
-      return false;
-    } catch (IOException | UncheckedIOException concurrentChange) {
-      return true;
     }
   }
 
@@ -269,8 +276,7 @@ final class HostProcess implements AutoCloseable {
    * A path that the catalog names gets no exemption: a service's command may name the cluster's
    * credentials.
    */
-  private PrivatePaths listPrivatePaths(SandboxOptions options, List<Path> classPath)
-      throws IOException {
+  private PrivatePaths listPrivatePaths() throws IOException {
     Set<Path> exemptPaths = new HashSet<>(classPath);
     exemptPaths.add(options.agentJar());
     if (archives != null) {
@@ -280,7 +286,7 @@ final class HostProcess implements AutoCloseable {
         options.privatePaths().get(), exemptPaths, images.createSharedDirectories());
   }
 
-  private Set<Path> listVisiblePaths(SandboxOptions options, List<Path> classPath) {
+  private Set<Path> listVisiblePaths(Map<String, ServiceEntry> catalog) {
     Set<Path> paths = new HashSet<>(classPath);
     paths.add(options.agentJar());
     if (archives != null) {

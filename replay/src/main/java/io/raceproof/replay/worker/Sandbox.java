@@ -22,15 +22,13 @@ import java.util.Collection;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One sandbox, seen from outside. Its host JVM starts on first use, keeps service processes warm
- * between jobs, and is replaced after a failure or a change of the catalog or of a build.
+ * between jobs, and is replaced after a failure, or a change that it cannot take in while it runs.
  *
  * <p>One thread submits jobs; any thread may call {@link #close()}.
  */
@@ -190,9 +188,7 @@ public final class Sandbox implements AutoCloseable {
     HostProcess current = ensureHost(configuration, request.listServices());
     long timeoutNanos = options.jobTimeout().toNanos();
     long startNanos = System.nanoTime();
-    Future<?> killTask =
-        CompletableFuture.runAsync(
-            current::close, CompletableFuture.delayedExecutor(timeoutNanos, TimeUnit.NANOSECONDS));
+    Future<?> killTask = current.killAfter(options.jobTimeout());
     try {
       return current.sendRequest(request, readers);
     } catch (IOException | FormatException e) {
@@ -230,8 +226,8 @@ public final class Sandbox implements AutoCloseable {
     }
     HostProcess current = host;
     if (current != null
-        && current.isCurrent(configuration.services(), services)
-        && !current.hasTooManyStores()) {
+        && !current.hasTooManyStores()
+        && current.updateBuilds(configuration.services(), services)) {
       return current;
     }
     if (current != null) {

@@ -10,6 +10,7 @@ import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.config.ServiceEntry;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.io.Directories;
 import io.raceproof.protocol.io.JdkTools;
 import io.raceproof.protocol.io.ProcessTrees;
 import io.raceproof.protocol.witness.Candidate;
@@ -24,11 +25,14 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.spi.ToolProvider;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -128,6 +132,91 @@ class SandboxIT {
       assertThat(sandbox.checkService("service", configuration, ReaderSource.NONE).detail())
           .contains("old release");
     }
+  }
+
+  @Test
+  void redeploymentEndsOnlyThatServicesProcesses() throws IOException {
+    ServiceEntry bystander = createSampleConfiguration(directory).services().get("service");
+    Path release = directory.resolve("release");
+    Map<String, ServiceEntry> catalog = new HashMap<>(Map.of("bystander", bystander));
+
+    try (Sandbox sandbox = new Sandbox(createOptions().withUnisolatedFallback(entry -> true))) {
+      sandbox.checkService(
+          "bystander",
+          new Configuration(Map.copyOf(catalog), Declarations.NONE, List.of()),
+          ReaderSource.NONE);
+      // Equal sizes and modification times leave only the content to tell the versions apart.
+      for (String version : List.of("v1", "v2", "v1", "v3")) {
+        if (version.equals("v3")) {
+          Directories.deleteTree(release);
+        }
+        Files.createDirectories(release.resolve("lib"));
+        Files.deleteIfExists(release.resolve("lib/v2.jar"));
+        replaceFile(
+            release.resolve("lib/" + (version.equals("v1") ? "base" : version) + ".jar"), "");
+        replaceFile(release.resolve("app.jar"), version.repeat(1_500_000));
+        replaceFile(release.resolve("settings.txt"), "settings " + version);
+        replaceFile(
+            release.resolve("start.sh"),
+            "echo $(tail -c 2 app.jar) $(cat settings.txt) $(ls lib) $MODE.");
+        catalog.put(
+            "service",
+            new ServiceEntry(
+                List.of("sh", "start.sh", "-cp", "app.jar:lib/*"),
+                Map.of("MODE", version.equals("v2") ? "b" : "a"),
+                release.toString(),
+                null,
+                null,
+                TIMEOUT,
+                Map.of()));
+        Configuration configuration =
+            new Configuration(Map.copyOf(catalog), Declarations.NONE, List.of());
+
+        assertThat(sandbox.checkService("service", configuration, ReaderSource.NONE).detail())
+            .contains(
+                version
+                    + " settings "
+                    + version
+                    + " "
+                    + String.join(" ", listNames(release.resolve("lib")))
+                    + (version.equals("v2") ? " b." : " a."));
+        // Only a new sandbox can list a directory that was deleted and recreated.
+        if (!version.equals("v3")) {
+          assertThat(sandbox.getWarmServices()).as(version).containsExactly("bystander");
+        }
+      }
+    }
+  }
+
+  @Test
+  void redeploymentCopiesNoHiddenFile() throws IOException {
+    assumeTrue(Isolation.detectAvailable() != Isolation.NONE);
+    Path credentials = Files.createDirectory(directory.resolve("credentials"));
+    Files.writeString(credentials.resolve("token"), "cluster-token");
+    Configuration configuration =
+        createConfiguration(directory, "sh", "start.sh", "credentials/token");
+
+    try (Sandbox sandbox =
+        new Sandbox(createOptions().withPrivatePaths(() -> List.of(credentials)))) {
+      for (String version : List.of("v1", "v2")) {
+        replaceFile(directory.resolve("start.sh"), "echo " + version + " sees $(ls credentials).");
+
+        assertThat(sandbox.checkService("service", configuration, ReaderSource.NONE).detail())
+            .contains(version + " sees .");
+      }
+    }
+  }
+
+  private static List<String> listNames(Path parent) throws IOException {
+    try (Stream<Path> paths = Files.list(parent)) {
+      return paths.map(path -> path.getFileName().toString()).sorted().toList();
+    }
+  }
+
+  private void replaceFile(Path file, String content) throws IOException {
+    Path staged = Files.writeString(directory.resolve("staged"), content);
+    Files.setLastModifiedTime(staged, FileTime.fromMillis(1_700_000_000_000L));
+    Files.move(staged, file, StandardCopyOption.ATOMIC_MOVE);
   }
 
   @Test

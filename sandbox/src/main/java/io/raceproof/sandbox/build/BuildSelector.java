@@ -80,6 +80,12 @@ public final class BuildSelector {
     build.findContainer().ifPresent(container -> classPaths.put(build, container.locateClassPath(hello.classPath())));
   }
 
+  /** Forgets what the processes of {@code service} have reported, because its files have changed. */
+  public synchronized void forgetService(String service) {
+    classDigests.keySet().removeIf(build -> build.service().equals(service));
+    classPaths.keySet().removeIf(build -> build.service().equals(service));
+  }
+
   /** Replaces the choices that have been disproved, and returns whether any has changed. */
   public synchronized boolean reviseSelections() {
     boolean changed = false;

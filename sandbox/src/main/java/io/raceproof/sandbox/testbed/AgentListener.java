@@ -140,6 +140,7 @@ final class AgentListener implements EventLoop.ConnectionHandler {
       return Optional.of(
           GateConnection.encodeNumber(router.routeConnection(query.address(), query.port())));
     } else if (message instanceof AgentMessage.StoreQuery query) {
+      pool.addDatabaseService(process.getService());
       try {
         router.prepareStore(query.pending());
       } catch (IOException | SandboxException e) {

@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.jar.Attributes;
 import java.util.jar.JarFile;
 import java.util.regex.Pattern;
@@ -45,18 +46,17 @@ public final class BuildFingerprints {
 
   private static final int MAX_CACHED_FILE_COUNT = 200_000;
 
-  private final Map<Path, FileContent> contents = new HashMap<>();
+  private final Map<Path, FileContent> contents = new ConcurrentHashMap<>();
 
   /** {@code manifestClassPath} holds the files that a jar's {@code Class-Path} attribute names. */
   private record FileContent(long metadataHash, long hash, List<Path> manifestClassPath) {}
 
   /** Omits a service whose files cannot be read, such as during a rebuild. */
-  public synchronized Map<String, Long> computeFingerprints(Map<String, ServiceEntry> services) {
-    Map<Path, Long> treeHashes = new HashMap<>();
+  public Map<String, Long> computeFingerprints(Map<String, ServiceEntry> services) {
+    Listing listing = new Listing();
     Map<String, Long> fingerprints = new TreeMap<>();
     services.forEach(
-        (name, entry) ->
-            hashEntry(entry, treeHashes).ifPresent(hash -> fingerprints.put(name, hash)));
+        (name, entry) -> hashEntry(entry, listing).ifPresent(hash -> fingerprints.put(name, hash)));
     return fingerprints;
   }
 
@@ -64,7 +64,7 @@ public final class BuildFingerprints {
    * Hashes the declarations, the schema files, and the settings of entries that no build
    * fingerprint covers.
    */
-  public synchronized long hashSettings(Configuration configuration) {
+  public long hashSettings(Configuration configuration) {
     long hash = Hashing.hashBytes(Json.encodeValue(configuration.declarations()));
     for (Map.Entry<String, ServiceEntry> service : configuration.services().entrySet()) {
       ServiceEntry entry = service.getValue();
@@ -80,7 +80,7 @@ public final class BuildFingerprints {
   }
 
   /** Hashes the content of the entries' schema scripts. */
-  public synchronized long hashSchemas(Collection<ServiceEntry> entries) {
+  public long hashSchemas(Collection<ServiceEntry> entries) {
     long hash = 0;
     for (ServiceEntry entry : entries) {
       for (String schema : entry.databases().values()) {
@@ -113,7 +113,30 @@ public final class BuildFingerprints {
     }
   }
 
-  private OptionalLong hashEntry(ServiceEntry entry, Map<Path, Long> treeHashes) {
+  /**
+   * Lists the class path directories of {@code entry}, and the code files that it names or needs.
+   */
+  public Set<Path> listCodePaths(ServiceEntry entry) {
+    Listing listing = new Listing();
+    Set<Path> paths = new HashSet<>();
+    for (Path root : listCodeRoots(entry)) {
+      if (Files.isDirectory(root)) {
+        paths.add(root);
+      }
+      paths.addAll(listing.collectFiles(root, new HashMap<>()));
+    }
+    return paths;
+  }
+
+  public long hashFile(Path file) {
+    return readContent(file).hash;
+  }
+
+  public static boolean isCodeFile(Path path) {
+    return CODE_FILE.matcher(path.toString()).matches();
+  }
+
+  private OptionalLong hashEntry(ServiceEntry entry, Listing listing) {
     long hash =
         Hashing.hashText(
                 entry.command()
@@ -121,17 +144,26 @@ public final class BuildFingerprints {
                     + new TreeMap<>(entry.env())
                     + Objects.toString(entry.image(), ""))
             + hashSchemas(List.of(entry));
-    Set<Path> classPath = listClassPath(entry);
     try {
-      for (Path path : CatalogPaths.listPaths(entry)) {
-        if (Files.isRegularFile(path) || (Files.isDirectory(path) && classPath.contains(path))) {
-          hash += treeHashes.computeIfAbsent(path, root -> hashTree(root, new HashSet<>()));
-        }
+      for (Path root : listCodeRoots(entry)) {
+        hash +=
+            listing.collectFiles(root, new HashMap<>()).stream()
+                .mapToLong(file -> listing.getContent(file).hash)
+                .sum();
       }
       return OptionalLong.of(hash);
     } catch (UncheckedIOException | InvalidPathException e) {
       return OptionalLong.empty();
     }
+  }
+
+  private static List<Path> listCodeRoots(ServiceEntry entry) {
+    Set<Path> classPath = listClassPath(entry);
+    return CatalogPaths.listPaths(entry).stream()
+        .filter(
+            path ->
+                Files.isRegularFile(path) || (Files.isDirectory(path) && classPath.contains(path)))
+        .toList();
   }
 
   /** Other directories that an entry names, such as {@code HOME}, are not code. */
@@ -147,30 +179,41 @@ public final class BuildFingerprints {
         .collect(Collectors.toSet());
   }
 
-  /** {@code visited} holds the files that are already part of the hash. */
-  private long hashTree(Path root, Set<Path> visited) {
-    List<Path> files;
+  /** Reads each file's metadata once, however many services share it. Not thread-safe. */
+  private final class Listing {
+    private final Map<Path, List<Path>> filesByRoot = new HashMap<>();
+    private final Map<Path, FileContent> contentsByFile = new HashMap<>();
+
+    /**
+     * Adds the code files under {@code root} and their libraries to {@code files}, by their normal
+     * forms.
+     */
+    Collection<Path> collectFiles(Path root, Map<Path, Path> files) {
+      for (Path file : filesByRoot.computeIfAbsent(root, BuildFingerprints::listCodeFiles)) {
+        if (files.putIfAbsent(file.normalize(), file) == null) {
+          getContent(file).manifestClassPath.forEach(library -> collectFiles(library, files));
+        }
+      }
+      return files.values();
+    }
+
+    FileContent getContent(Path file) {
+      return contentsByFile.computeIfAbsent(file, BuildFingerprints.this::readContent);
+    }
+  }
+
+  private static List<Path> listCodeFiles(Path root) {
+    if (!Files.exists(root)) {
+      return List.of();
+    }
     try (Stream<Path> paths = Files.walk(root, FileVisitOption.FOLLOW_LINKS)) {
-      files =
-          paths
-              .limit(MAX_FILES_PER_DIRECTORY)
-              .filter(
-                  path -> CODE_FILE.matcher(path.toString()).matches() && Files.isRegularFile(path))
-              .toList();
+      return paths
+          .limit(MAX_FILES_PER_DIRECTORY)
+          .filter(path -> isCodeFile(path) && Files.isRegularFile(path))
+          .toList();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    long hash = 0;
-    for (Path file : files) {
-      if (visited.add(file.normalize())) {
-        FileContent content = readContent(file);
-        hash += content.hash;
-        for (Path library : content.manifestClassPath) {
-          hash += Files.exists(library) ? hashTree(library, visited) : 0;
-        }
-      }
-    }
-    return hash;
   }
 
   private FileContent readContent(Path file) {

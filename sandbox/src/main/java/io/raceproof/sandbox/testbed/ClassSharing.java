@@ -102,6 +102,10 @@ public final class ClassSharing {
     return disabledServices.add(service);
   }
 
+  synchronized void enableService(String service) {
+    disabledServices.remove(service);
+  }
+
   public synchronized int countDisabledServices() {
     return disabledServices.size();
   }

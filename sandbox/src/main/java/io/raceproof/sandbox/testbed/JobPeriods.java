@@ -24,6 +24,10 @@ final class JobPeriods {
     return Optional.ofNullable(periods.get(new JobId(service, jobName)));
   }
 
+  void forgetService(String service) {
+    periods.keySet().removeIf(job -> job.service.equals(service));
+  }
+
   /** Whether the job that the thread of {@code wait} entered last is {@code jobName}. */
   boolean isThreadOfJob(Wait wait, String jobName) {
     Iteration current = getIterations(wait).get(wait.getThreadId());

@@ -113,6 +113,29 @@ public final class LocalTestbed implements Testbed {
     return !outdated.isEmpty();
   }
 
+  /**
+   * Ends the processes of {@code services}, and forgets what those have shown about their builds.
+   * Throws if one has opened a database, which may then have that build's schema and rows.
+   */
+  public void discardBuilds(Set<String> services) {
+    for (String service : services) {
+      if (pool.hasOpenedDatabase(service)) {
+        throw new SandboxException(
+            "the previous build of " + service + " may have migrated a private database",
+            "start a new sandbox");
+      }
+    }
+    // Ending the open run of a failed job must not start the previous builds again.
+    origins = Set.of();
+    endRun();
+    for (String service : services) {
+      pool.discardService(service);
+      builds.forgetService(service);
+      waits.forgetJobPeriods(service);
+      detectedPorts.remove(service);
+    }
+  }
+
   public ProcessPool getProcessPool() {
     return pool;
   }

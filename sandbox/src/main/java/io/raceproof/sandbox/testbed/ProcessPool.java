@@ -39,7 +39,8 @@ public final class ProcessPool {
   /** By process key, least recently assigned first. */
   private final Map<Long, ServiceProcess> processes = new LinkedHashMap<>();
 
-  private final Set<String> buildPaths = new HashSet<>();
+  private final Set<String> databaseServices = new HashSet<>();
+  private Map<String, Set<String>> buildPaths = new HashMap<>();
   private final StartFailures startFailures = new StartFailures();
   private Map<Origin, Map<String, String>> overridesByOrigin = Map.of();
   private boolean discardedKilledProcess;
@@ -257,6 +258,7 @@ public final class ProcessPool {
     ServiceProcess process = processes.get(hello.processKey());
     if (process != null) {
       process.setHello(hello);
+      addBuildPaths(process);
       builds.addProcess(process.getBuild(), hello);
       if (process.getBuild().image() == null) {
         sharing.addProcess(process, hello);
@@ -301,10 +303,35 @@ public final class ProcessPool {
         .toList();
   }
 
-  /** Returns the jars, class directories and scripts from which services have been started. */
-  public synchronized Set<String> listBuildPaths() {
-    processes.values().forEach(process -> buildPaths.addAll(process.listBuildPaths()));
-    return Set.copyOf(buildPaths);
+  /**
+   * Returns by service the jars, class directories and scripts of the starts since the last call.
+   */
+  public synchronized Map<String, Set<String>> takeBuildPaths() {
+    Map<String, Set<String>> taken = buildPaths;
+    buildPaths = new HashMap<>();
+    return taken;
+  }
+
+  private void addBuildPaths(ServiceProcess process) {
+    buildPaths
+        .computeIfAbsent(process.getService(), service -> new HashSet<>())
+        .addAll(process.listBuildPaths());
+  }
+
+  synchronized void addDatabaseService(String service) {
+    databaseServices.add(service);
+  }
+
+  synchronized boolean hasOpenedDatabase(String service) {
+    return databaseServices.contains(service);
+  }
+
+  /** Ends the processes of {@code service}, and forgets its failures. */
+  synchronized void discardService(String service) {
+    listProcesses(process -> process.getService().equals(service)).forEach(ServiceProcess::kill);
+    discardEndedProcesses();
+    startFailures.removeFailure(service);
+    sharing.enableService(service);
   }
 
   /** Ends unassigned processes, then the largest one, while the sandbox exceeds its limit. */
@@ -381,6 +408,7 @@ public final class ProcessPool {
     long processKey = nextProcessKey++;
     ServiceProcess process = launcher.launchProcess(build, overrides, processKey, gatePort);
     processes.put(processKey, process);
+    addBuildPaths(process);
     return process;
   }
 

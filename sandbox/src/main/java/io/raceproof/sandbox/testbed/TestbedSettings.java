@@ -5,7 +5,7 @@ import io.raceproof.sandbox.isolation.Isolation;
 import java.util.Map;
 
 /**
- * What stays fixed for the life of one sandbox.
+ * The settings of one sandbox. Only the content of {@code catalog} may change.
  *
  * @param scratchDirectory writable, and private to the sandbox
  * @param memoryLimitBytes bound on the resident memory of the sandbox's processes
@@ -16,6 +16,11 @@ public record TestbedSettings(
     String scratchDirectory,
     Isolation isolation,
     long memoryLimitBytes) {
+  public TestbedSettings withCatalog(Map<String, ServiceEntry> replacement) {
+    return new TestbedSettings(
+        replacement, agentJar, scratchDirectory, isolation, memoryLimitBytes);
+  }
+
   /** Whether the sandbox has its own network and PID namespaces. */
   public boolean isolated() {
     return isolation != Isolation.NONE;

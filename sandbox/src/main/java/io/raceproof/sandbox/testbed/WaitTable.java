@@ -49,6 +49,10 @@ final class WaitTable {
     return jobPeriods.findPeriod(jobEntry.origin().service(), jobEntry.operation().target());
   }
 
+  synchronized void forgetJobPeriods(String service) {
+    jobPeriods.forgetService(service);
+  }
+
   synchronized void removeWaits(Predicate<Wait> filter) {
     waits.values().removeIf(filter);
   }

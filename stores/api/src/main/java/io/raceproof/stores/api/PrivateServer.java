@@ -27,6 +27,9 @@ public interface PrivateServer extends Closeable {
     return false;
   }
 
+  /** Forgets what it has read from the catalog's files, some of which have been replaced. */
+  default void forgetBuilds() {}
+
   /**
    * Creates what {@code operation} needs before a service connects, such as its database. Any
    * thread may call it.

@@ -191,6 +191,11 @@ public final class StoreSet implements Closeable {
     return servers.getServersByRoot().values().stream().anyMatch(PrivateServer::hasExited);
   }
 
+  /** As {@link PrivateServer#forgetBuilds}, on every server. */
+  public synchronized void forgetBuilds() {
+    servers.getServersByRoot().values().forEach(PrivateServer::forgetBuilds);
+  }
+
   public synchronized int countServers() {
     return servers.getServersByRoot().size();
   }

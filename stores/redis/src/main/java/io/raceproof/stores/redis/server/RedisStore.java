@@ -66,6 +66,11 @@ final class RedisStore implements PrivateStore, PrivateBroker {
   }
 
   @Override
+  public void forgetBuilds() {
+    scripts.restartSearch();
+  }
+
+  @Override
   public int getPort() {
     return proxy.getPort();
   }

@@ -43,15 +43,23 @@ final class ScriptRegistry {
   private static final Pattern REDIS_CALL = Pattern.compile("redis\\.p?call");
 
   private final Map<String, Bytes> bodies = new HashMap<>();
-  private final Deque<ServiceEntry> unsearchedServices;
+  private final Deque<ServiceEntry> unsearchedServices = new ArrayDeque<>();
+  private final Map<String, ServiceEntry> catalog;
   private final Supplier<List<Path>> imageClassPaths;
   private final Set<SearchRoot> searchedRoots = new HashSet<>();
 
   ScriptRegistry(StoreEnvironment environment) {
-    unsearchedServices = new ArrayDeque<>();
-    environment.catalog().values().forEach(entry -> unsearchedServices.addAll(entry.listBuilds()));
-    unsearchedServices.removeIf(entry -> entry.image() != null);
+    catalog = environment.catalog();
     imageClassPaths = environment.imageClassPaths();
+    restartSearch();
+  }
+
+  /** Makes the next miss search the catalog's current files. */
+  synchronized void restartSearch() {
+    searchedRoots.clear();
+    unsearchedServices.clear();
+    catalog.values().forEach(entry -> unsearchedServices.addAll(entry.listBuilds()));
+    unsearchedServices.removeIf(entry -> entry.image() != null);
   }
 
   synchronized void addBody(Bytes body) {
