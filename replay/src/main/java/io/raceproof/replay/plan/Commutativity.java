@@ -4,7 +4,9 @@ import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Increment;
+import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Resource;
+import io.raceproof.stores.api.StoreDrivers;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,9 +20,13 @@ public final class Commutativity {
 
   /**
    * Whether all conflicting commands of two actors on {@code key} add to it, or are byte for byte
-   * the same blind write, and neither actor may have decided one increment by another's result.
+   * the same blind write, and neither actor may have decided one increment by another's result. A
+   * trim that can remove nothing is no conflict.
    */
   public static boolean commuteOn(Resource key, List<Event> firstActor, List<Event> secondActor) {
+    if (onlyAppend(key, firstActor, secondActor)) {
+      return true;
+    }
     if (Stream.of(firstActor, secondActor)
         .anyMatch(actor -> incrementsAtTwoSites(key, actor) || variesAmount(key, actor))) {
       return false;
@@ -33,6 +39,24 @@ public final class Commutativity {
       }
     }
     return true;
+  }
+
+  private static boolean onlyAppend(Resource key, List<Event> firstActor, List<Event> secondActor) {
+    List<List<Event>> commandsByActor =
+        Stream.of(firstActor, secondActor)
+            .map(
+                actor ->
+                    actor.stream()
+                        .filter(event -> streamAccesses(event, key).findAny().isPresent())
+                        .toList())
+            .toList();
+    if (commandsByActor.stream().anyMatch(List::isEmpty)) {
+      return false;
+    }
+    Protocol protocol = commandsByActor.get(0).get(0).operation().protocol();
+    return StoreDrivers.findStoreDriver(protocol)
+        .filter(driver -> driver.onlyAppends(key, commandsByActor))
+        .isPresent();
   }
 
   private static boolean variesAmount(Resource key, List<Event> actor) {

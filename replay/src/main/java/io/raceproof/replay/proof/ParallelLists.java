@@ -33,9 +33,7 @@ record ParallelLists(ReplayPlan plan, ReaderSource readers) {
                     .allMatch(actor -> appendsSeparately(actor, contested, key)))
         .filter(
             key ->
-                !isBookkeeping(contested)
-                    && !isBookkeeping(key)
-                    && !includesIndependentQueue(List.of(contested, key)))
+                !isBookkeeping(contested) && !isBookkeeping(key) && mayBeCombined(contested, key))
         .findFirst()
         .map(
             key ->
@@ -59,23 +57,33 @@ record ParallelLists(ReplayPlan plan, ReaderSource readers) {
     return plan.declarations().isDeclared(key.key(), ResourceDeclaration.Kind.BOOKKEEPING);
   }
 
-  /** Whether a consumer pops one of {@code keys}, and no known code reads them all. */
-  private boolean includesIndependentQueue(List<Resource> keys) {
+  /** A queue and a trimmed log are independent of other lists, unless known code reads both. */
+  private boolean mayBeCombined(Resource contested, Resource other) {
+    List<Resource> keys = List.of(contested, other);
     List<Trace> traces = readers.findReaders(keys);
-    return traces.stream()
+    boolean hasConsumer =
+        traces.stream()
             .flatMap(trace -> trace.findRootEntry().stream())
             .anyMatch(
                 root ->
                     Events.isDelivery(root)
-                        && keys.stream().anyMatch(key -> readsPattern(root, key)))
-        && traces.stream()
-            .noneMatch(
+                        && keys.stream().anyMatch(key -> readsPattern(root, key)));
+    return !(hasConsumer || isTrimmed(contested))
+        || traces.stream()
+            .anyMatch(
                 trace ->
                     keys.stream()
                         .allMatch(
                             key ->
                                 trace.events().stream()
                                     .anyMatch(event -> readsPattern(event, key))));
+  }
+
+  private boolean isTrimmed(Resource key) {
+    return plan.eventsByActor().stream()
+        .flatMap(List::stream)
+        .flatMap(event -> event.accesses().stream())
+        .anyMatch(access -> access.type() == AccessType.DELETE && access.resource().equals(key));
   }
 
   private static boolean readsPattern(Event event, Resource key) {

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.config.Glob;
 import io.raceproof.protocol.config.ResourceDeclaration;
+import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.ReaderSource;
+import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.plan.TraceBuilder;
 import java.time.Duration;
 import java.util.List;
@@ -47,6 +49,30 @@ class ParallelListsTest {
   void clearsAppendsToOneList() {
     assertThat(findDoubt(trace -> trace.addRedis(110, "RPUSH payees:7 p1 -> 1"), Declarations.NONE))
         .isEmpty();
+  }
+
+  @Test
+  void doubtsTrimmedListsOnlyOnceKnownCodeReadsBoth() {
+    UnaryOperator<TraceBuilder> request =
+        trace ->
+            trace
+                .addRedis(110, "RPUSH payees:7 p1 -> 1")
+                .addRedis(112, "LTRIM payees:7 -9 -1 -> OK")
+                .addRedis(120, "RPUSH amounts:7 100 -> 1")
+                .addRedis(122, "LTRIM amounts:7 -9 -1 -> OK");
+    ReplayPlan plan =
+        TraceBuilder.planPair(
+            request.apply(new TraceBuilder(1, 100, 140)),
+            request.apply(new TraceBuilder(2, 100, 140)),
+            Declarations.NONE);
+    Trace reader =
+        new TraceBuilder(3, 200, 240)
+            .addRedis(210, "LLEN payees:7 -> 2")
+            .addRedis(220, "LLEN amounts:7 -> 2")
+            .build();
+
+    assertThat(new ParallelLists(plan, ReaderSource.NONE).findDoubt()).isEmpty();
+    assertThat(new ParallelLists(plan, keys -> List.of(reader)).findDoubt()).isPresent();
   }
 
   private static Optional<Verdict> findDoubt(

@@ -80,6 +80,14 @@ public interface StoreDriver extends ServerDriver {
     return List.of();
   }
 
+  /**
+   * Whether the commands of some actors do nothing but add elements to {@code key} in any
+   * interleaving. A trim counts if the recorded lengths show that it can remove nothing.
+   */
+  default boolean onlyAppends(Resource key, List<List<Event>> commandsByActor) {
+    return false;
+  }
+
   /** Whether {@code command} waits until another client has added an element. */
   default boolean isBlockingRead(Event command) {
     return false;

@@ -9,6 +9,7 @@ import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Protocol;
+import io.raceproof.protocol.event.Resource;
 import io.raceproof.stores.api.BrokerDriver;
 import io.raceproof.stores.api.Expiry;
 import io.raceproof.stores.api.PrivateServer;
@@ -104,6 +105,11 @@ public final class RedisDriver implements StoreDriver, BrokerDriver {
     return operation.response().isEmpty()
         ? ""
         : RedisText.describeValue(Resp.decodeValue(operation.response()));
+  }
+
+  @Override
+  public boolean onlyAppends(Resource key, List<List<Event>> commandsByActor) {
+    return TrimmedList.onlyAppends(key, commandsByActor);
   }
 
   /** WATCH and EXEC each read the versions of the watched keys. */
