@@ -53,6 +53,7 @@ final class WitnessSelector {
   }
 
   private final FleetWideKeys fleetWideKeys = new FleetWideKeys();
+  private final SharedCode sharedCode = new SharedCode();
   private final SiteProfiles profiles;
   private final WitnessPublisher publisher;
   private final Map<ClassKey, ClassState> classes = new LinkedHashMap<>();
@@ -70,8 +71,15 @@ final class WitnessSelector {
       markIncomplete(merged, conflict, PruningLimit.WRITER_COUNT);
       return;
     }
+    Signature signature = profiles.getSignature(conflict);
+    SharedCode.SharedClass shared = sharedCode.addConflict(conflict, signature);
     ClassKey key =
-        new ClassKey(profiles.getSignature(conflict), computeClassId(conflict, kind), anomaly);
+        shared == null
+            ? new ClassKey(signature, computeClassId(conflict, kind), anomaly)
+            : new ClassKey(
+                shared.signature(),
+                computeClassId(conflict, kind, shared.earlierVariantId(), shared.laterVariantId()),
+                anomaly);
     if (!classes.containsKey(key)
         && classCounts.getOrDefault(key.getQuota(), 0) >= MAX_CLASS_COUNT) {
       markIncomplete(key.signature, conflict, PruningLimit.CLASS_COUNT);
@@ -142,9 +150,15 @@ final class WitnessSelector {
     return new ClassState();
   }
 
-  /** Enum names are hashed, because their identity hashes differ between collectors. */
   static long computeClassId(Conflict conflict, ValueKind kind) {
-    long hash = Hashing.combineHashes(conflict.earlier().variantId(), conflict.later().variantId());
+    return computeClassId(
+        conflict, kind, conflict.earlier().variantId(), conflict.later().variantId());
+  }
+
+  /** Enum names are hashed, because their identity hashes differ between collectors. */
+  private static long computeClassId(
+      Conflict conflict, ValueKind kind, long earlierVariantId, long laterVariantId) {
+    long hash = Hashing.combineHashes(earlierVariantId, laterVariantId);
     hash = Hashing.combineHashes(hash, conflict.relation().name().hashCode());
     boolean redundant =
         conflict.earlier().isWrite()
