@@ -13,9 +13,12 @@ import io.raceproof.protocol.status.ServiceCoverage;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.MissingEvidence;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -37,15 +40,30 @@ final class CandidateAssembler {
   private static final long BUDGET_BYTES = 32 << 20;
   private static final long MAX_RETRY_MICROS = 2_000_000;
 
+  /** A submission mostly waits for the controllers' disks. */
+  private static final int SUBMITTER_COUNT = 4;
+
+  /**
+   * How much earlier a job must be due to precede one of the previous {@link PatternTurns turn}.
+   */
+  private static final long TURN_MICROS = 1_000_000;
+
+  private static final Comparator<Job> URGENT_FIRST =
+      Comparator.comparingLong(job -> job.nextLookupMicros + job.turn * TURN_MICROS);
+
+  private record Submission(Job job, Candidate candidate) {}
+
   private static final class Job {
     CandidateAssembly assembly;
     final long acceptedMicros;
+    final int turn;
     long heldBytes;
     long earliestMicros;
     long nextLookupMicros;
     boolean busy;
 
-    Job(CandidateAssembly assembly, long acceptedMicros) {
+    Job(CandidateAssembly assembly, int turn, long acceptedMicros) {
+      this.turn = turn;
       this.assembly = assembly;
       this.acceptedMicros = acceptedMicros;
       this.nextLookupMicros = acceptedMicros;
@@ -54,7 +72,9 @@ final class CandidateAssembler {
   }
 
   private final Platform platform;
-  private final Worker worker;
+  private final List<Worker> idleSubmitters = new ArrayList<>();
+  private final Queue<Submission> submissions =
+      new PriorityQueue<>(Comparator.comparing(Submission::job, URGENT_FIRST));
   private final LookupClient lookups;
   private final Supplier<WindowView> views;
   private final BiConsumer<WitnessOffer, List<MissingEvidence>> onIncomplete;
@@ -70,14 +90,16 @@ final class CandidateAssembler {
       Consumer<CoverageGap> onGap) {
     this.onGap = onGap;
     this.platform = platform;
-    this.worker = platform.createWorker("submit");
+    for (int index = 0; index < SUBMITTER_COUNT; index++) {
+      idleSubmitters.add(platform.createWorker("submit"));
+    }
     this.lookups = lookups;
     this.views = views;
     this.onIncomplete = onIncomplete;
   }
 
-  void addAssembly(CandidateAssembly assembly) {
-    jobs.add(new Job(assembly, platform.scheduler().getMonotonicMicros()));
+  void addAssembly(CandidateAssembly assembly, int turn) {
+    jobs.add(new Job(assembly, turn, platform.scheduler().getMonotonicMicros()));
   }
 
   int getJobCount() {
@@ -96,7 +118,7 @@ final class CandidateAssembler {
     WindowView view = views.get();
     jobs.stream()
         .filter(job -> !job.busy && job.nextLookupMicros <= now)
-        .sorted(Comparator.comparingLong(job -> job.nextLookupMicros))
+        .sorted(URGENT_FIRST)
         .filter(job -> job.assembly.isDecidable(view))
         .limit(Math.max(0, MAX_LOOKUP_COUNT - lookups.getPendingCount()))
         .toList()
@@ -173,24 +195,47 @@ final class CandidateAssembler {
   }
 
   private void submitCandidate(Job job, Candidate candidate) {
-    worker.submitTask(
-        () -> {
-          platform.sink().submitCandidate(PackedCandidate.of(candidate));
-          return job;
-        },
-        jobs::remove,
-        failure -> {
-          if (failure instanceof IOException) {
-            platform
-                .scheduler()
-                .scheduleTask(MAX_RETRY_MICROS, () -> submitCandidate(job, candidate));
-          } else {
-            LOGGER.warn(
-                "The controller refused a candidate of {}: {}",
-                candidate.witness().signature(),
-                failure.toString());
+    submissions.add(new Submission(job, candidate));
+    startSubmissions();
+  }
+
+  private void startSubmissions() {
+    while (!submissions.isEmpty() && !idleSubmitters.isEmpty()) {
+      Submission submission = submissions.remove();
+      Worker submitter = idleSubmitters.remove(idleSubmitters.size() - 1);
+      submitter.submitTask(
+          () -> {
+            platform.sink().submitCandidate(PackedCandidate.of(submission.candidate));
+            return submission.job;
+          },
+          job -> {
             jobs.remove(job);
-          }
-        });
+            releaseSubmitter(submitter);
+          },
+          failure -> {
+            handleFailure(submission, failure);
+            releaseSubmitter(submitter);
+          });
+    }
+  }
+
+  private void releaseSubmitter(Worker submitter) {
+    idleSubmitters.add(submitter);
+    startSubmissions();
+  }
+
+  private void handleFailure(Submission submission, Exception failure) {
+    if (failure instanceof IOException) {
+      platform
+          .scheduler()
+          .scheduleTask(
+              MAX_RETRY_MICROS, () -> submitCandidate(submission.job, submission.candidate));
+    } else {
+      LOGGER.warn(
+          "The controller refused a candidate of {}: {}",
+          submission.candidate.witness().signature(),
+          failure.toString());
+      jobs.remove(submission.job);
+    }
   }
 }

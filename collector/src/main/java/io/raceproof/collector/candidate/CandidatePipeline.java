@@ -64,7 +64,8 @@ public final class CandidatePipeline {
   private final Map<QueueKey, WitnessQueue> queues = new LinkedHashMap<>();
   private final DelayedWitnesses delayed =
       new DelayedWitnesses((witness, count) -> getQueue(witness).addWitness(witness, count));
-  private final OfferSelector selector = new OfferSelector();
+  private final PatternTurns turns = new PatternTurns();
+  private final OfferSelector selector = new OfferSelector(turns);
   private boolean hasOverdueOffer;
   private boolean offering;
   private long nextJudgementMicros;
@@ -206,7 +207,9 @@ public final class CandidatePipeline {
           .applyDecision(
               offer, decisions.get(index), hasLateAccess.test(offer.witness()), getNowMicros());
       if (decisions.get(index).accepted()) {
-        assembler.addAssembly(new CandidateAssembly(offer, settings));
+        assembler.addAssembly(
+            new CandidateAssembly(offer, settings),
+            turns.takeTurn(offer.witness(), getNowMicros()));
       }
     }
     assembler.startLookups();

@@ -9,26 +9,43 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Selects the offers of one request. If they do not all fit, three orders take turns, so that none
- * starves: first offers first, undecided classes by their {@link Backlogs#getRank}, and the decided
- * classes outside those backlogs. Confined to the collector's thread.
+ * starves: first offers first in their {@link PatternTurns}, undecided classes by their {@link
+ * Backlogs#getRank}, and the decided classes outside those backlogs. Confined to the collector's
+ * thread.
  */
 final class OfferSelector {
-  /** A class pins the log until its first offer, so repeated offers must not displace it. */
-  private static final Comparator<DueOffer> PINNED_FIRST =
-      Comparator.comparing((DueOffer due) -> !due.queue().isPinned())
-          .thenComparing(due -> due.offer().witness().anomaly())
+  private static final Comparator<DueOffer> STRONGEST_FIRST =
+      Comparator.comparing((DueOffer due) -> due.offer().witness().anomaly())
           .thenComparingLong(due -> due.queue().getNextOfferMicros());
 
   record DueOffer(WitnessQueue queue, WitnessOffer offer) {}
 
+  private final PatternTurns turns;
   private int orderIndex;
   private int unofferedClassCount;
 
+  OfferSelector(PatternTurns turns) {
+    this.turns = turns;
+  }
+
   List<DueOffer> selectOffers(List<DueOffer> dueOffers, int capacity) {
-    List<DueOffer> sorted = dueOffers.stream().sorted(PINNED_FIRST).toList();
+    // A class pins the log until its first offer, so repeated offers must not displace it.
+    List<DueOffer> sorted =
+        Stream.of(true, false)
+            .flatMap(
+                pinned ->
+                    turns
+                        .sortByTurn(
+                            dueOffers.stream()
+                                .filter(due -> due.queue().isPinned() == pinned)
+                                .sorted(STRONGEST_FIRST)
+                                .toList())
+                        .stream())
+            .toList();
     List<DueOffer> selected =
         sorted.size() <= capacity ? sorted : interleaveOrders(sorted, capacity);
     unofferedClassCount = countUnoffered(sorted) - countUnoffered(selected);

@@ -18,7 +18,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -153,10 +152,14 @@ final class WitnessQueue {
   }
 
   long getEarliestStartMicros() {
-    return Stream.concat(witnesses.stream(), retries.keySet().stream())
-        .mapToLong(Witness::startMicros)
-        .min()
-        .orElse(Long.MAX_VALUE);
+    long earliestMicros = Long.MAX_VALUE;
+    for (Witness witness : witnesses) {
+      earliestMicros = Math.min(earliestMicros, witness.startMicros());
+    }
+    for (Witness witness : retries.keySet()) {
+      earliestMicros = Math.min(earliestMicros, witness.startMicros());
+    }
+    return earliestMicros;
   }
 
   /**

@@ -36,6 +36,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class CandidateAssemblerTest implements Scheduler {
@@ -45,29 +46,48 @@ class CandidateAssemblerTest implements Scheduler {
   private final Queue<PeerMessage> requests = new ArrayDeque<>();
   private long nowMicros = SECOND;
 
-  @Test
-  void secondLookupOfARunningRequestPrecedesLaterAssemblies() {
+  private LookupClient lookups;
+  private CandidateAssembler assembler;
+
+  @BeforeEach
+  void createAssembler() {
     Peers peers =
         new Peers(HOLDER, (receiver, message) -> requests.add(message), new ClusterClock(this));
     peers.setMap(ClusterMap.EMPTY.rebalancePartitions(List.of(HOLDER), Set.of()));
-    LookupClient lookups = new LookupClient(peers, this);
+    lookups = new LookupClient(peers, this);
     WindowView view = new WindowView(new Coverage(0, 20 * SECOND, List.of()), 0);
-    CandidateAssembler assembler =
+    assembler =
         new CandidateAssembler(
             new Platform(this, name -> null, null, null, null, null),
             lookups,
             () -> view,
             (offer, missing) -> {},
             gap -> {});
+  }
+
+  @Test
+  void earlierTurnPrecedesRecentlyAcceptedAssemblies() {
     for (int traceId = 1; traceId <= 20; traceId++) {
-      assembler.addAssembly(createAssembly(traceId));
+      assembler.addAssembly(createAssembly(traceId), PatternTurns.MAX_TURN);
+    }
+    nowMicros += SECOND;
+    assembler.addAssembly(createAssembly(100), 0);
+    assembler.startLookups();
+
+    assertThat(((PeerMessage.LookupRequest) requests.remove()).keys().get(0).id()).isEqualTo(100);
+  }
+
+  @Test
+  void secondLookupOfARunningRequestPrecedesLaterAssemblies() {
+    for (int traceId = 1; traceId <= 20; traceId++) {
+      assembler.addAssembly(createAssembly(traceId), 0);
     }
     assembler.startLookups();
 
     List<Long> requestedTraceIds = new ArrayList<>();
     for (int addedTraceId = 21; addedTraceId <= 60; addedTraceId++) {
       nowMicros += SECOND;
-      assembler.addAssembly(createAssembly(addedTraceId));
+      assembler.addAssembly(createAssembly(addedTraceId), 0);
       var request = (PeerMessage.LookupRequest) requests.remove();
       long traceId = request.keys().get(0).id();
       requestedTraceIds.add(traceId);

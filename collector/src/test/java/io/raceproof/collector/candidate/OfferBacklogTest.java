@@ -16,6 +16,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** More classes are due than one request takes. */
@@ -24,7 +25,8 @@ class OfferBacklogTest {
   private static final long RARE_SITE_ID = 1000;
   private static final OfferDecision DEFERRED = new OfferDecision(false, 1000);
 
-  private final OfferSelector selector = new OfferSelector();
+  private final PatternTurns turns = new PatternTurns();
+  private final OfferSelector selector = new OfferSelector(turns);
   private final List<DueOffer> dueOffers = new ArrayList<>();
   private final WitnessJudge judge =
       new WitnessJudge(new WindowView(new Coverage(0, 100 * SECOND, List.of()), 0));
@@ -61,6 +63,22 @@ class OfferBacklogTest {
     }
 
     assertThat(selected).contains(race, dueOffers.get(0));
+  }
+
+  @ParameterizedTest
+  @EnumSource(Anomaly.class)
+  void firstClassOfAPatternPrecedesTheFurtherAnomaliesOfManyOthers(Anomaly anomaly) {
+    for (int index = 0; index < 1000; index++) {
+      DueOffer fill =
+          addOffer(Signature.of(1 + index % 50, index, index), index, Anomaly.OVERWRITTEN_READ);
+      if (index < 150) {
+        turns.takeTurn(fill.offer().witness(), 0);
+        dueOffers.remove(fill);
+      }
+    }
+    DueOffer race = addOffer(Signature.of(100, RARE_SITE_ID, RARE_SITE_ID), -1, anomaly);
+
+    assertThat(selector.selectOffers(dueOffers, 256)).startsWith(race);
   }
 
   @Test
