@@ -6,6 +6,7 @@ import io.raceproof.controller.state.KeptCandidate;
 import io.raceproof.controller.state.StateCommand;
 import io.raceproof.protocol.cluster.ReaderRegistry;
 import io.raceproof.protocol.cluster.ReplayJob;
+import io.raceproof.protocol.cluster.SettingsFingerprints;
 import io.raceproof.protocol.finding.FindingState;
 import io.raceproof.protocol.witness.ConsultedReaders;
 import io.raceproof.protocol.witness.ReaderSite;
@@ -137,7 +138,7 @@ final class RetryService implements ReaderRegistry {
       ConsultedReaders readers = kept.inputs().readers();
       if (kept.stage() == KeptCandidate.Stage.RETRY_DUE
           || (acceptsAnomalies && kept.remedy().equals(ReplayJob.UPGRADE_REMEDY))
-          || settings.filter(current -> current != kept.inputs().settingsFingerprint()).isPresent()
+          || settings.filter(current -> hasOutdatedSettings(kept, current, builds)).isPresent()
           || (kept.state() == FindingState.INCONCLUSIVE
               && kept.inputs().buildDigests().keySet().stream()
                   .anyMatch(
@@ -149,6 +150,20 @@ final class RetryService implements ReaderRegistry {
       }
     }
     return List.copyOf(signatureIds);
+  }
+
+  /**
+   * A schema is part of its service's build, so a decided verdict ignores those of other services.
+   * An undecided one may have failed on the schema of a reader outside its traces.
+   */
+  private static boolean hasOutdatedSettings(
+      KeptCandidate kept, long settings, Map<String, Long> builds) {
+    long usedSettings = kept.inputs().settingsFingerprint();
+    return SettingsFingerprints.differBeyondSchemas(settings, usedSettings)
+        || (settings != usedSettings
+            && (kept.state() == FindingState.INCONCLUSIVE
+                || kept.buildFingerprints().keySet().stream()
+                    .anyMatch(service -> differs(builds, kept.buildFingerprints(), service))));
   }
 
   private static <T> boolean differs(Map<String, T> current, Map<String, T> used, String service) {

@@ -9,6 +9,7 @@ import io.raceproof.protocol.cluster.EmitterRegistration;
 import io.raceproof.protocol.cluster.FindingStore;
 import io.raceproof.protocol.cluster.ReaderRegistry;
 import io.raceproof.protocol.cluster.ReplayJob;
+import io.raceproof.protocol.cluster.SettingsFingerprints;
 import io.raceproof.protocol.config.Configuration;
 import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.config.Glob;
@@ -54,6 +55,19 @@ class RetryTest {
 
   static List<Verdict> listOpenVerdicts() {
     return List.of(QUESTION, BENIGN, LOW);
+  }
+
+  @Test
+  void newSchemaRetriesOnlyTheDecidedCandidatesOfItsService() throws IOException {
+    leader.replayWitness(witness, BENIGN);
+    leader.settingsFingerprint = SettingsFingerprints.combineHashes(0, -1);
+    leader.reportWorker(TestLeader.WORKER, 1);
+    leader.advanceSeconds(2);
+    assertThat(leader.leaseJob()).as("after another service's deployment").isNull();
+
+    leader.reportWorker(TestLeader.WORKER, 2);
+    leader.advanceSeconds(2);
+    assertThat(leader.leaseJob()).isNotNull();
   }
 
   @ParameterizedTest

@@ -1,5 +1,6 @@
 package io.raceproof.sandbox.testbed;
 
+import io.raceproof.protocol.cluster.SettingsFingerprints;
 import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.config.Configuration;
 import io.raceproof.protocol.config.ServiceEntry;
@@ -76,7 +77,7 @@ public final class BuildFingerprints {
                   + entry.credentials()
                   + entry.databases());
     }
-    return hash + hashSchemas(configuration.services().values());
+    return SettingsFingerprints.combineHashes(hash, hashSchemas(configuration.services().values()));
   }
 
   /** Hashes the content of the entries' schema scripts. */
