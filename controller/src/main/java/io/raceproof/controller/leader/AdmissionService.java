@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -100,6 +101,7 @@ final class AdmissionService implements CandidateSink {
         state -> {
           Instant now = access.getTime();
           reservations.removeExpired(now);
+          policy.scaleLimits(state.getMembership().getMap().collectors().size());
           for (WitnessOffer offer : offers) {
             long count = deduplicator.countNewOccurrences(offer, now);
             if (count > 0) {
@@ -133,7 +135,7 @@ final class AdmissionService implements CandidateSink {
     Witness witness = candidate.witness();
     if (access.callLocked(state -> hasCapacity(state, witness))) {
       BlobId stored = access.storeBlob(candidate.compressed().unwrap());
-      access.commitCommand(
+      access.commitInBatch(
           new StateCommand.EnqueueCandidate(
               witness, candidate.conflict(), stored, access.getTime(), /* samplesReports= */ true));
     } else if (access.callLocked(state -> isUntested(state, witness))) {
@@ -154,7 +156,7 @@ final class AdmissionService implements CandidateSink {
         access.callLocked(
             state ->
                 MissingEvidenceText.describeAll(state.getRoster(), candidate.missingEvidence()));
-    access.commitCommand(
+    access.commitInBatch(
         new StateCommand.MarkIncomplete(witness, candidate.conflict(), reason, access.getTime()));
   }
 
@@ -217,14 +219,15 @@ final class AdmissionService implements CandidateSink {
     List<StateCommand.Occurrences> batch =
         access.callLocked(
             state -> {
-              Set<Signature> reserved = reservations.listSignatures();
+              Set<Signature> awaited = new HashSet<>(reservations.listSignatures());
+              awaited.addAll(untested.listDeferredSignatures());
               Predicate<Signature> isStored =
                   signature ->
                       state
                           .getSignatures()
                           .findHistory(SignatureTable.getId(signature))
                           .isPresent();
-              unsavedOccurrences.keySet().removeIf(isStored.or(reserved::contains).negate());
+              unsavedOccurrences.keySet().removeIf(isStored.or(awaited::contains).negate());
               List<StateCommand.Occurrences> stored =
                   unsavedOccurrences.entrySet().stream()
                       .filter(entry -> isStored.test(entry.getKey()))

@@ -66,7 +66,7 @@ record FindingPolicy(Configuration configuration, DecisionTable decisions, Local
         diagnosis.resources(),
         proof.services(),
         List.of(),
-        report.getOccurrenceCount(),
+        Math.max(1, report.getOccurrenceCount()),
         report.getFirstSeenAt(),
         findConfirmationTime(report),
         proof.assessment(),

@@ -227,7 +227,31 @@ final class FindingService implements FindingStore {
         : Integer.MIN_VALUE;
   }
 
-  Map<FindingState, Integer> countStates(List<Finding> findings) throws IOException {
+  /**
+   * Counts as {@link #listAll} does, but describes only the findings that it groups or suppresses.
+   */
+  Map<FindingState, Integer> countAllStates() throws IOException {
+    Map<FindingState, Integer> signatureCounts = new EnumMap<>(FindingState.class);
+    List<SignatureHistory> undecided = new ArrayList<>();
+    access.forEachLocked(
+        listHistories(),
+        (state, history) -> {
+          if (history.findReport(state.getReports()).isEmpty()) {
+            FindingState derived =
+                history.deriveState(state.getJobs().listGroupJobs(history.getId()));
+            if (derived == FindingState.INCONCLUSIVE) {
+              undecided.add(history);
+            } else {
+              signatureCounts.merge(derived, 1, Integer::sum);
+            }
+          }
+        });
+    Map<FindingState, Integer> counts = countStates(listWithReports(undecided));
+    signatureCounts.forEach((state, count) -> counts.merge(state, count, Integer::sum));
+    return counts;
+  }
+
+  private Map<FindingState, Integer> countStates(List<Finding> findings) throws IOException {
     Map<FindingState, Integer> counts = new EnumMap<>(FindingState.class);
     for (FindingState state : FindingState.values()) {
       counts.put(state, 0);
@@ -240,10 +264,14 @@ final class FindingService implements FindingStore {
     return counts;
   }
 
-  /** Reads reports last, so that a signature which is confirmed meanwhile is not omitted. */
   List<Finding> listAll() throws IOException {
+    return listWithReports(listHistories());
+  }
+
+  /** Reads reports last, so that a signature which is confirmed meanwhile is not omitted. */
+  private List<Finding> listWithReports(List<SignatureHistory> histories) throws IOException {
     List<Finding> findings = new ArrayList<>();
-    groupByRemedy()
+    groupByRemedy(histories)
         .forEach(
             members ->
                 findings.add(
@@ -259,10 +287,10 @@ final class FindingService implements FindingStore {
   }
 
   /** Returns the findings of the signatures without a report, oldest first in each group. */
-  private Collection<List<Finding>> groupByRemedy() throws IOException {
+  private Collection<List<Finding>> groupByRemedy(List<SignatureHistory> histories) {
     Map<String, List<Finding>> groups = new LinkedHashMap<>();
     access.forEachLocked(
-        listHistories(),
+        histories,
         (state, history) -> {
           if (history.findReport(state.getReports()).isEmpty()) {
             Finding finding = describeSignature(state, history);
@@ -298,7 +326,7 @@ final class FindingService implements FindingStore {
   }
 
   private List<Finding> listSameRemedy(String id) throws IOException {
-    return groupByRemedy().stream()
+    return groupByRemedy(listHistories()).stream()
         .filter(members -> members.stream().anyMatch(member -> member.id().equals(id)))
         .findFirst()
         .orElse(List.of());

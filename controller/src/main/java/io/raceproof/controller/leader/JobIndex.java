@@ -31,8 +31,15 @@ final class JobIndex {
   /** A new leader indexes a long queue over several calls, so that heartbeats get the lock. */
   private static final int MAX_ADDED_COUNT = 4096;
 
-  /** After this many outdated ranks, a search settles for the best job that it has seen. */
-  private static final int MAX_UPDATE_COUNT = 256;
+  /**
+   * A search updates this many outdated ranks, and then settles for the best job that it has seen.
+   */
+  private static final int UPDATES_PER_SEARCH = 8;
+
+  /**
+   * The searches between two sweeps share this many further updates, so infrequent ones are exact.
+   */
+  private static final int SHARED_UPDATE_COUNT = 1024;
 
   private static final int SWEPT_COUNT = 2048;
 
@@ -65,6 +72,7 @@ final class JobIndex {
   private final Map<JobTier, TierIndex> tiers = new EnumMap<>(JobTier.class);
   private long lastAddedId;
   private long lastSweptId;
+  private int remainingUpdateCount = SHARED_UPDATE_COUNT;
 
   JobIndex(JobRanker ranker) {
     this.ranker = ranker;
@@ -100,6 +108,7 @@ final class JobIndex {
     }
     lastSweptId = swept.size() < SWEPT_COUNT ? 0 : swept.get(SWEPT_COUNT - 1).job().id();
     swept.forEach(rank -> updateRank(state, rank, now));
+    remainingUpdateCount = SHARED_UPDATE_COUNT;
   }
 
   /** May count jobs that have ended or belong to a lower tier by now. */
@@ -129,7 +138,7 @@ final class JobIndex {
   Optional<JobRank> findOldest(ControllerState state, Instant now) {
     Map.Entry<Long, JobRank> entry = ranksByJobId.firstEntry();
     for (int updateCount = 0;
-        entry != null && updateCount < MAX_UPDATE_COUNT;
+        entry != null && updateCount < UPDATES_PER_SEARCH;
         entry = ranksByJobId.higherEntry(entry.getKey())) {
       if (isSelectable(entry.getValue())) {
         updateCount++;
@@ -159,7 +168,9 @@ final class JobIndex {
       Comparator<JobRank> order,
       Instant now) {
     JobRank bestUpdated = null;
-    for (int updateCount = 0; updateCount < MAX_UPDATE_COUNT; updateCount++) {
+    for (int updateCount = 0;
+        updateCount < UPDATES_PER_SEARCH || takeSharedUpdate();
+        updateCount++) {
       JobRank first =
           sets.stream()
               .filter(ranks -> !ranks.isEmpty())
@@ -180,6 +191,11 @@ final class JobIndex {
       }
     }
     return Optional.ofNullable(bestUpdated);
+  }
+
+  private boolean takeSharedUpdate() {
+    remainingUpdateCount = Math.max(-1, remainingUpdateCount - 1);
+    return remainingUpdateCount >= 0;
   }
 
   /** Returns the current rank, or empty if the job has ended. */

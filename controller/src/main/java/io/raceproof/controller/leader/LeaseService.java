@@ -244,7 +244,7 @@ final class LeaseService implements ReplayQueue {
               readRerunConflict(jobId),
               access.getTime()));
     } else {
-      access.commitCommand(
+      access.commitInBatch(
           new StateCommand.CompleteJob(
               jobId,
               withdrawals.restrictVerdict(jobId, verdict, inputs),

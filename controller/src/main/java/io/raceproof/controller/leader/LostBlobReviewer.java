@@ -75,10 +75,12 @@ final class LostBlobReviewer {
         hasFutileRerun |= !state.getJobs().listGroupJobs(report.getId()).isEmpty();
       }
     }
-    state.getJobs().listJobs().stream()
-        .map(Job::candidate)
-        .filter(lostIds::contains)
-        .forEach(neededIds::add);
+    if (!lostIds.isEmpty()) {
+      state.getJobs().listJobs().stream()
+          .map(Job::candidate)
+          .filter(lostIds::contains)
+          .forEach(neededIds::add);
+    }
     List<BlobId> reportedIds =
         Stream.concat(neededIds.stream(), unhandledIds.stream())
             .distinct()

@@ -24,7 +24,13 @@ final class OfferPolicy {
   /** How long after its first offer a class has precedence over the backlog. */
   private static final Duration RECENT_PERIOD = Duration.ofSeconds(15);
 
-  /** Limits repeated offers to 2,000 per second, for any number of classes and collectors. */
+  /** The limits on assemblies and repeated offers apply once for each this many collectors. */
+  private static final int COLLECTORS_PER_LIMIT = 4;
+
+  /** Bounds the leader's time for offers. */
+  private static final int MAX_SCALE = 8;
+
+  /** Limits repeated offers to 2,000 per second, for any number of classes. */
   private static final Duration RETRY_SPACING = Duration.ofNanos(500_000);
 
   private static final long DEFERRED_MILLIS = 1000;
@@ -37,11 +43,18 @@ final class OfferPolicy {
   private final UntestedClasses untested;
   private final SuppressionFilter suppressions;
   private Instant lastRetryAt = Instant.EPOCH;
+  private Duration retrySpacing = RETRY_SPACING;
 
   OfferPolicy(Reservations reservations, UntestedClasses untested, SuppressionFilter suppressions) {
     this.suppressions = suppressions;
     this.reservations = reservations;
     this.untested = untested;
+  }
+
+  void scaleLimits(int collectorCount) {
+    int scale = Math.min(MAX_SCALE, 1 + (collectorCount - 1) / COLLECTORS_PER_LIMIT);
+    reservations.setScale(scale);
+    retrySpacing = RETRY_SPACING.dividedBy(scale);
   }
 
   OfferDecision decideOffer(
@@ -152,7 +165,7 @@ final class OfferPolicy {
 
   /** Gives the next offer its own time in a schedule that all collectors share. */
   private OfferDecision deferOffer(long minDelayMillis, Instant now) {
-    lastRetryAt = (lastRetryAt.isAfter(now) ? lastRetryAt : now).plus(RETRY_SPACING);
+    lastRetryAt = (lastRetryAt.isAfter(now) ? lastRetryAt : now).plus(retrySpacing);
     return new OfferDecision(
         false, Math.max(minDelayMillis, Duration.between(now, lastRetryAt).toMillis()));
   }

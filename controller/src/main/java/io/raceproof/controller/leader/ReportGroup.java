@@ -65,7 +65,9 @@ record ReportGroup(List<Report> reports, FindingPolicy policy) {
         policy
             .describeReport(primary)
             .withId(getId())
-            .withTotalsOf(reports.stream().map(policy::describeReport).toList()),
+            .withTotalsOf(
+                reports.stream().map(policy::describeReport).toList(),
+                Math.max(1, reports.stream().mapToLong(Report::getOccurrenceCount).sum())),
         listContestedKeys(listInState(policy.deriveState(primary))));
   }
 

@@ -6,17 +6,12 @@ import io.raceproof.protocol.witness.Signature;
 import io.raceproof.protocol.witness.Witness;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayDeque;
-import java.util.Collections;
-import java.util.Deque;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -31,10 +26,7 @@ final class Reservations {
 
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
 
-  private static final List<Function<Witness, Long>> GROUP_ID_FUNCTIONS =
-      List.of(Witness::keyHash, witness -> witness.signature().patternId());
-
-  /** A limit on the reservations of one {@link #EXCLUSIVE_PERIOD}. */
+  /** A limit on the reservations of one {@link #EXCLUSIVE_PERIOD}, before {@link #setScale}. */
   enum Quota {
     /** Untested anomalous classes that appeared recently. A backlog cannot use this quota. */
     RECENT_ANOMALY(128),
@@ -70,7 +62,13 @@ final class Reservations {
   }
 
   private final Map<Key, Reservation> reservations = new HashMap<>();
-  private final Map<Quota, Deque<Reservation>> reservationsByQuota = new EnumMap<>(Quota.class);
+  private final Map<Quota, QuotaUsage> usageByQuota = new EnumMap<>(Quota.class);
+  private int scale = 1;
+
+  /** Multiplies every quota by {@code factor}. */
+  void setScale(int factor) {
+    scale = factor;
+  }
 
   /** Returns the witness that has the exclusive reservation of the offer's class. */
   Optional<Witness> findHolder(WitnessOffer offer, Instant now) {
@@ -81,33 +79,30 @@ final class Reservations {
 
   /** Returns false if {@code quota} is exhausted. */
   boolean tryReserve(WitnessOffer offer, Quota quota, Instant now) {
-    Deque<Reservation> counted = getCounted(quota);
-    if (counted.size() >= quota.limit && !canExceedLimit(offer.witness(), quota)) {
+    if (!getUsage(quota).canAdd(offer.witness(), quota.limit * scale)) {
       return false;
     }
-    Reservation reservation = new Reservation(offer.witness(), now);
-    counted.add(reservation);
-    reservations.put(Key.of(offer), reservation);
+    getUsage(quota).addWitness(offer.witness(), now);
+    reservations.put(Key.of(offer), new Reservation(offer.witness(), now));
     return true;
   }
 
   /** Matches by accesses, because assembly can find that a complete offer's traces are partial. */
   void releaseWitness(Witness witness) {
-    Predicate<Reservation> matches =
-        reservation ->
-            reservation.witness().first().equals(witness.first())
-                && reservation.witness().second().equals(witness.second());
-    reservations.values().removeIf(matches);
+    Predicate<Witness> matches =
+        reserved ->
+            reserved.first().equals(witness.first()) && reserved.second().equals(witness.second());
+    reservations.values().removeIf(reservation -> matches.test(reservation.witness()));
     for (Quota quota : EnumSet.complementOf(EnumSet.of(Quota.REPEATED_INCOMPLETE))) {
-      getCounted(quota).removeIf(matches);
+      getUsage(quota).removeWitnesses(matches);
     }
   }
 
   void removeExpired(Instant now) {
     reservations.values().removeIf(reservation -> reservation.isOlderThan(TIMEOUT, now));
-    for (Deque<Reservation> counted : reservationsByQuota.values()) {
-      counted.removeIf(reservation -> reservation.isOlderThan(EXCLUSIVE_PERIOD, now));
-    }
+    usageByQuota
+        .values()
+        .forEach(usage -> usage.removeAcceptedThrough(now.minus(EXCLUSIVE_PERIOD)));
   }
 
   int getCount() {
@@ -118,24 +113,7 @@ final class Reservations {
     return reservations.keySet().stream().map(Key::signature).collect(Collectors.toSet());
   }
 
-  /** While one key or pattern holds a quarter of {@code quota}, the others get a quarter more. */
-  private boolean canExceedLimit(Witness witness, Quota quota) {
-    Deque<Reservation> counted = getCounted(quota);
-    int quarter = quota.limit / 4;
-    return counted.size() < quota.limit + quarter
-        && GROUP_ID_FUNCTIONS.stream()
-            .anyMatch(
-                getGroupId -> {
-                  Map<Long, Long> counts =
-                      counted.stream()
-                          .map(Reservation::witness)
-                          .collect(Collectors.groupingBy(getGroupId, Collectors.counting()));
-                  return counts.getOrDefault(getGroupId.apply(witness), 0L) < quarter
-                      && Collections.max(counts.values()) >= quarter;
-                });
-  }
-
-  private Deque<Reservation> getCounted(Quota quota) {
-    return reservationsByQuota.computeIfAbsent(quota, unused -> new ArrayDeque<>());
+  private QuotaUsage getUsage(Quota quota) {
+    return usageByQuota.computeIfAbsent(quota, unused -> new QuotaUsage());
   }
 }

@@ -8,7 +8,9 @@ import io.raceproof.controller.state.StateCommand;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -18,12 +20,13 @@ import org.jspecify.annotations.Nullable;
  * own fields. No caller may hold it while it commits, because applying a command needs it.
  */
 final class StateAccess {
-  private static final int ELEMENTS_PER_LOCK = 256;
+  private static final long MAX_SCAN_LOCK_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private final Consensus consensus;
   private final ControllerState state;
   private final BlobStore blobs;
   private final InstantSource clock;
+  private final CommandBatcher batcher;
 
   interface StateFunction<T extends @Nullable Object> {
     T apply(ControllerState state) throws IOException;
@@ -34,6 +37,7 @@ final class StateAccess {
     this.state = state;
     this.blobs = blobs;
     this.clock = clock;
+    batcher = new CommandBatcher(consensus);
   }
 
   Instant getTime() {
@@ -64,11 +68,25 @@ final class StateAccess {
     consensus.submitCommand(command.encode());
   }
 
+  /** As {@link #commitCommand}, for the commands that each job needs. */
+  void commitInBatch(StateCommand command) throws IOException {
+    if (state.hasFormat(4)) {
+      batcher.submitCommand(command.encode());
+    } else {
+      commitCommand(command);
+    }
+  }
+
   /** Visits many elements, and releases the lock at intervals so that heartbeats do not wait. */
   <T> void forEachLocked(List<T> elements, BiConsumer<ControllerState, T> action) {
-    for (int start = 0; start < elements.size(); start += ELEMENTS_PER_LOCK) {
-      List<T> chunk = elements.subList(start, Math.min(elements.size(), start + ELEMENTS_PER_LOCK));
-      runLocked(locked -> chunk.forEach(element -> action.accept(locked, element)));
+    for (Iterator<T> remaining = elements.iterator(); remaining.hasNext(); ) {
+      runLocked(
+          locked -> {
+            long startNanos = System.nanoTime();
+            do {
+              action.accept(locked, remaining.next());
+            } while (remaining.hasNext() && System.nanoTime() - startNanos < MAX_SCAN_LOCK_NANOS);
+          });
     }
   }
 

@@ -68,9 +68,7 @@ final class StatusService implements StatusSource {
   StatusService(StateAccess access, Sources sources) {
     this.access = access;
     this.sources = sources;
-    findingCounter =
-        new FindingCounter(
-            access::getTime, () -> sources.findings().countStates(sources.findings().listAll()));
+    findingCounter = new FindingCounter(access::getTime, sources.findings()::countAllStates);
     reportsDueAt = access.getTime().plus(FIRST_REPORT_TIMEOUT);
   }
 

@@ -2,11 +2,13 @@ package io.raceproof.controller.leader;
 
 import io.raceproof.protocol.cluster.ClusterMap;
 import io.raceproof.protocol.cluster.OfferBacklog;
+import io.raceproof.protocol.witness.Signature;
 import io.raceproof.protocol.witness.Witness;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -77,6 +79,10 @@ final class UntestedClasses {
                     && (offersAreTimely || droppedClasses.contains(entry.getKey())));
     droppedClasses.retainAll(retryTimes.keySet());
     shedCount += previousCount - retryTimes.size();
+  }
+
+  List<Signature> listDeferredSignatures() {
+    return retryTimes.keySet().stream().map(ClassKey::signature).toList();
   }
 
   int getDeferredCount() {

@@ -217,6 +217,8 @@ public final class ControllerState implements ReplicatedState {
       getDecisions().saveDecision(save.decision());
     } else if (command instanceof StateCommand.UpdateRechecks update) {
       replays.updateRechecks(update);
+    } else if (command instanceof StateCommand.ApplyBatch batch) {
+      batch.commands().forEach(this::applyTransition);
     } else if (command instanceof StateCommand.UpgradeFormat upgrade) {
       upgradeFormat(upgrade.version());
     } else {

@@ -8,10 +8,11 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class JobTable {
 
   private final NavigableMap<Long, Job> jobs = new TreeMap<>();
-  private final SortedMap<String, List<Long>> jobIdsByGroup = new TreeMap<>();
+  private final Map<String, List<Long>> jobIdsByGroup = new LinkedHashMap<>();
   private long lastJobId;
   private long completedCount;
   private long rejectedProofCount;
@@ -68,9 +69,11 @@ public final class JobTable {
   }
 
   public List<Job> listGroupJobs(String groupId) {
-    return jobIdsByGroup.getOrDefault(groupId, List.of()).stream()
-        .flatMap(id -> findJob(id).stream())
-        .toList();
+    List<Job> groupJobs = new ArrayList<>();
+    for (long id : jobIdsByGroup.getOrDefault(groupId, List.of())) {
+      groupJobs.add(requireNonNull(jobs.get(id)));
+    }
+    return groupJobs;
   }
 
   public long countClassJobs(String groupId, WitnessClass witnessClass) {

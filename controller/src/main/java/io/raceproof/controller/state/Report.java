@@ -309,8 +309,9 @@ public final class Report {
         .toList();
   }
 
+  /** Is 0 if the occurrences of its signatures were counted for another variant. */
   public long getOccurrenceCount() {
-    return Math.max(1, occurrenceCount);
+    return occurrenceCount;
   }
 
   public Instant getFirstSeenAt() {

@@ -30,6 +30,10 @@ public final class SignatureHistory {
   static final int MAX_CLASSES = 128;
 
   private static final long OVERFLOW_CLASS_ID = 0;
+  private static final String OVERFLOW_REASON =
+      "evicted (the signature has more than "
+          + MAX_CLASSES
+          + " classes, so the others are only sampled)";
   private static final Duration INCOMPLETE_REFRESH_INTERVAL = Duration.ofSeconds(30);
 
   private static final int MAX_UNDECIDED_KEY_COUNT = 8;
@@ -202,40 +206,42 @@ public final class SignatureHistory {
     return getClassHistory(witness).replayCount() == 0 && !incompleteClasses.containsClass(witness);
   }
 
+  /** Returns the state of a signature without a report. {@code jobs} are its queued jobs. */
+  public FindingState deriveState(List<Job> jobs) {
+    for (Job job : jobs) {
+      if (findClass(job.witnessClass()).isEmpty() || kept.containsWitness(job.witness())) {
+        return FindingState.PENDING;
+      }
+    }
+    if (kept.findFirst(FindingState.INCONCLUSIVE).isPresent()
+        || classes.stream().anyMatch(ClassHistory::inconclusive)) {
+      return FindingState.INCONCLUSIVE;
+    }
+    if (!listIncompleteMarks().isEmpty() || hasOverflowClass()) {
+      return FindingState.INCOMPLETE;
+    }
+    return kept.findFirst(FindingState.BENIGN).isPresent()
+        ? FindingState.BENIGN
+        : FindingState.REFUTED;
+  }
+
   /** Returns the finding of a signature without a report. {@code jobs} are its queued jobs. */
   public Finding toFinding(List<Job> jobs) {
-    FindingState state = FindingState.REFUTED;
-    String reason = refutedReason;
-    ConflictSummary conflict = identity.conflict();
-    Optional<KeptCandidate> undecided = kept.findFirst(FindingState.INCONCLUSIVE);
-    Optional<KeptCandidate> benign = kept.findFirst(FindingState.BENIGN);
-    List<StateCommand.MarkIncomplete> marks = listIncompleteMarks();
-    if (jobs.stream()
-        .anyMatch(
-            job ->
-                findClass(job.witnessClass()).isEmpty() || kept.containsWitness(job.witness()))) {
-      state = FindingState.PENDING;
-      reason = "waiting for a replay";
-    } else if (undecided.isPresent()) {
-      state = FindingState.INCONCLUSIVE;
-      reason = undecided.get().reason();
-    } else if (classes.stream().anyMatch(ClassHistory::inconclusive)) {
-      state = FindingState.INCONCLUSIVE;
-      reason = inconclusiveReason;
-    } else if (!marks.isEmpty()) {
-      state = FindingState.INCOMPLETE;
-      reason = marks.get(0).reason();
-      conflict = marks.get(0).conflict();
-    } else if (hasOverflowClass()) {
-      state = FindingState.INCOMPLETE;
-      reason =
-          "evicted (the signature has more than "
-              + MAX_CLASSES
-              + " classes, so the others are only sampled)";
-    } else if (benign.isPresent()) {
-      state = FindingState.BENIGN;
-      reason = benign.get().reason();
-    }
+    FindingState state = deriveState(jobs);
+    Optional<StateCommand.MarkIncomplete> mark =
+        listIncompleteMarks().stream()
+            .filter(unused -> state == FindingState.INCOMPLETE)
+            .findFirst();
+    ConflictSummary conflict =
+        mark.map(StateCommand.MarkIncomplete::conflict).orElse(identity.conflict());
+    String reason =
+        switch (state) {
+          case PENDING -> "waiting for a replay";
+          case INCOMPLETE -> mark.map(StateCommand.MarkIncomplete::reason).orElse(OVERFLOW_REASON);
+          case INCONCLUSIVE, BENIGN ->
+              kept.findFirst(state).map(KeptCandidate::reason).orElse(inconclusiveReason);
+          default -> refutedReason;
+        };
     return new Finding(
         identity.id(),
         state,
@@ -406,8 +412,11 @@ public final class SignatureHistory {
   }
 
   private Optional<ClassHistory> findClass(WitnessClass witnessClass) {
-    return classes.stream()
-        .filter(history -> history.witnessClass().equals(witnessClass))
-        .findFirst();
+    for (ClassHistory history : classes) {
+      if (history.witnessClass().equals(witnessClass)) {
+        return Optional.of(history);
+      }
+    }
+    return Optional.empty();
   }
 }

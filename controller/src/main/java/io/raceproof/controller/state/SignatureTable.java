@@ -142,7 +142,8 @@ public final class SignatureTable {
   }
 
   void evictByState(JobTable jobs, Instant now) {
-    enforceLimit(histories.size(), MAX_SIGNATURES, history -> 1, jobs, now);
+    // The queue has limits of its own.
+    enforceLimit(histories.size() - jobs.countGroups(), MAX_SIGNATURES, history -> 1, jobs, now);
     enforceLimit(
         totalClassCount, MAX_TOTAL_CLASSES, SignatureHistory::countTestedClasses, jobs, now);
     enforceLimit(
@@ -164,7 +165,7 @@ public final class SignatureTable {
     List<SignatureHistory> evictable =
         histories.values().stream()
             .filter(history -> getSize.applyAsLong(history) > 0)
-            .filter(history -> jobs.listGroupJobs(history.getId()).isEmpty())
+            .filter(history -> !jobs.hasGroupJobs(history.getId()))
             .sorted(Comparator.comparing(history -> !history.isUndecided()))
             .toList();
     long undecidedExcess =

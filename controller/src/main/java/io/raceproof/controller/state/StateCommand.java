@@ -16,7 +16,9 @@ import io.raceproof.protocol.json.Json;
 import io.raceproof.protocol.witness.ConflictSummary;
 import io.raceproof.protocol.witness.Signature;
 import io.raceproof.protocol.witness.Witness;
+import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -52,6 +54,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = StateCommand.DelayPosts.class, name = "delay_posts"),
   @JsonSubTypes.Type(value = StateCommand.SaveDecision.class, name = "save_decision"),
   @JsonSubTypes.Type(value = StateCommand.UpdateRechecks.class, name = "update_rechecks"),
+  @JsonSubTypes.Type(value = StateCommand.ApplyBatch.class, name = "apply_batch"),
   @JsonSubTypes.Type(value = StateCommand.UpgradeFormat.class, name = "upgrade_format"),
   @JsonSubTypes.Type(value = StateCommand.MarkAnnounced.class, name = "mark_announced")
 })
@@ -178,6 +181,9 @@ public sealed interface StateCommand {
   record UpdateRechecks(List<String> queuedReportIds, List<String> droppedReportIds, Instant at)
       implements StateCommand {}
 
+  /** Applies {@code commands} in order. Version 3 lacks this command. */
+  record ApplyBatch(List<StateCommand> commands) implements StateCommand {}
+
   /** Enables {@code version}. A replica of an earlier release stops at its version byte. */
   record UpgradeFormat(int version) implements StateCommand {
     /** The entries of format 3 have no {@code version}. */
@@ -197,6 +203,23 @@ public sealed interface StateCommand {
 
   /** The decided windows of one collector incarnation. */
   record WindowCounts(long incarnation, long complete, long incomplete) {}
+
+  /** Returns the {@link ApplyBatch} of some encoded commands, without encoding them again. */
+  static byte[] encodeBatch(List<byte[]> commands) {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    output.write(ControllerState.INITIAL_FORMAT_VERSION);
+    output.writeBytes(
+        "{\"command\":\"apply_batch\",\"commands\":".getBytes(StandardCharsets.UTF_8));
+    char separator = '[';
+    for (byte[] command : commands) {
+      output.write(separator);
+      output.write(command, 1, command.length - 1);
+      separator = ',';
+    }
+    output.write(']');
+    output.write('}');
+    return output.toByteArray();
+  }
 
   default byte[] encode() {
     byte[] json = Json.encodeValue(this);

@@ -6,6 +6,7 @@ import static io.raceproof.controller.leader.Samples.createWitness;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.raceproof.controller.state.StateCommand;
 import io.raceproof.protocol.cluster.CandidateSink;
 import io.raceproof.protocol.cluster.CollectorHealth;
 import io.raceproof.protocol.cluster.CollectorHeartbeat;
@@ -175,6 +176,37 @@ class BacklogTest {
 
     assertThat(decisions).filteredOn(OfferDecision::accepted).hasSize(128);
     assertThat(decisions).filteredOn(OfferDecision::retained).hasSize(CLASS_COUNT - 128);
+  }
+
+  @Test
+  void limitOnAssembliesGrowsWithTheCollectors() throws IOException {
+    for (int index = 1; index <= 12; index++) {
+      String id = "collector-" + index;
+      leader.submitCommand(
+          new StateCommand.AddCollector(
+                  new Member(id, index, Set.of(Role.COLLECTOR), id, "http://" + id, id + ":1"),
+                  0,
+                  leader.now)
+              .encode());
+    }
+
+    assertThat(sink.offerWitnesses(offers)).filteredOn(OfferDecision::accepted).hasSize(3 * 128);
+  }
+
+  @Test
+  void queueGrowsWithTheSlots() throws IOException {
+    for (WitnessOffer offer : offers) {
+      leader.submitWitness(Samples.moveWitness(offer.witness(), leader.now));
+    }
+    Witness ordinary =
+        Samples.moveWitness(createWitness(CLASS_COUNT + 1, 1, Anomaly.NONE), leader.now);
+    assertThat(leader.offerWitness(ordinary).accepted()).isFalse();
+
+    for (int index = 0; index < 32; index++) {
+      leader.reportWorker("worker-" + index, 1);
+    }
+
+    assertThat(leader.offerWitness(ordinary).accepted()).isTrue();
   }
 
   @Test

@@ -25,6 +25,37 @@ class OccurrenceDeduplicatorTest {
     assertThat(leader.getOnlyFinding().occurrenceCount()).isEqualTo(13);
   }
 
+  /** A collector that restarts offers its old witnesses again, without a count. */
+  @Test
+  void variantOfAWitnessThatIsReplayedAgainAddsNoOccurrence() throws IOException {
+    TestLeader leader = new TestLeader();
+    Witness witness = Samples.createAnomaly(1);
+    leader.offerWitness(witness);
+    leader.replayWitness(witness, Samples.createOutcome("overdrawn"));
+    assertThat(leader.getOnlyFinding().occurrenceCount()).isEqualTo(1);
+
+    leader.replayWitness(witness, Samples.createOutcome("lost"));
+
+    assertThat(leader.state.getReports().listReports()).hasSize(2);
+    assertThat(leader.getOnlyFinding().occurrenceCount()).isEqualTo(1);
+  }
+
+  @Test
+  void occurrencesOfADeferredClassAreKeptUntilItIsQueued() throws IOException {
+    TestLeader leader = new TestLeader();
+    for (int signature = 1; signature <= 128; signature++) {
+      leader.offerWitness(Samples.createAnomaly(signature));
+    }
+    Witness deferred = Samples.createAnomaly(1000);
+    assertThat(leader.offerWitness(deferred).accepted()).isFalse();
+    leader.advanceSeconds(6);
+
+    assertThat(leader.offerWitness(deferred).accepted()).isTrue();
+    leader.submitWitness(deferred);
+
+    assertThat(leader.getOnlyFinding().occurrenceCount()).isEqualTo(2);
+  }
+
   private void offerCount(long count, long countId, long ageMillis) throws IOException {
     leader
         .getService(CandidateSink.class)

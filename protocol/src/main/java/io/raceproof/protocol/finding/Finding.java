@@ -156,6 +156,11 @@ public record Finding(
    * members}, which include it.
    */
   public Finding withTotalsOf(List<Finding> members) {
+    return withTotalsOf(members, members.stream().mapToLong(Finding::occurrenceCount).sum());
+  }
+
+  /** As {@link #withTotalsOf(List)}, for members that share occurrences. */
+  public Finding withTotalsOf(List<Finding> members, long totalOccurrenceCount) {
     return new Finding(
         id,
         state,
@@ -167,7 +172,7 @@ public record Finding(
         mergeLists(members, Finding::resources),
         mergeLists(members, Finding::services),
         mergeLists(members, Finding::owners),
-        members.stream().mapToLong(Finding::occurrenceCount).sum(),
+        totalOccurrenceCount,
         members.stream()
             .map(Finding::firstSeenAt)
             .min(Comparator.naturalOrder())
