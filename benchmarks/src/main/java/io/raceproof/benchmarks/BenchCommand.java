@@ -8,6 +8,7 @@ import io.raceproof.benchmarks.clocks.ClocksCommand;
 import io.raceproof.benchmarks.hotkey.HotKeyCommand;
 import io.raceproof.benchmarks.ingest.IngestCommand;
 import io.raceproof.benchmarks.overload.OverloadCommand;
+import io.raceproof.benchmarks.queue.QueueCommand;
 import io.raceproof.benchmarks.sandbox.SandboxCommand;
 import java.io.IOException;
 import picocli.CommandLine;
@@ -27,6 +28,7 @@ import picocli.CommandLine.Option;
       HotKeyCommand.class,
       SandboxCommand.class,
       BurstCommand.class,
+      QueueCommand.class,
       ClocksCommand.class,
     })
 public final class BenchCommand {

@@ -1,0 +1,2 @@
+/** Measures the controllers' replay queue with stand-ins for collectors and sandbox slots. */
+package io.raceproof.benchmarks.queue;
