@@ -12,6 +12,8 @@ import java.util.Comparator;
  * @param replayCount the replays of its pair of sites
  * @param familiarity grows with the logarithms of the replays of its key pattern, endpoints and
  *     single sites, and of the refutations of its code
+ * @param congestedByteCount the size of its candidate while the slots are congested, and otherwise
+ *     0
  * @param appearanceMillis when its class was first offered, backdated for the replays above
  */
 record JobRank(
@@ -21,6 +23,7 @@ record JobRank(
     long usedSeconds,
     long replayCount,
     int familiarity,
+    int congestedByteCount,
     Job job,
     long appearanceMillis) {
   static final Comparator<JobRank> BEST_FIRST =
@@ -32,6 +35,7 @@ record JobRank(
           .thenComparing(rank -> rank.job.priority())
           .thenComparingInt(JobRank::familiarity)
           .thenComparing(rank -> rank.job.witness().anomaly())
+          .thenComparingInt(JobRank::congestedByteCount)
           .thenComparingLong(rank -> rank.job.id());
 
   static final Comparator<JobRank> NEWEST_FIRST =

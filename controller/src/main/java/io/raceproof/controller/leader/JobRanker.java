@@ -73,6 +73,7 @@ record JobRanker(
             + countDoublings(recent.countPatternReplays(job))
             + countDoublings(recent.countSiteReplays(job))
             + countDoublings(recent.countCodeDismissals(job)),
+        usage.isCongested() ? job.candidate().byteCount() : 0,
         job,
         untested.getFirstOfferTime(job.witness()).toEpochMilli()
             - BACKDATING_PER_REPLAY.toMillis() * backdatedCount);
