@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,6 +41,9 @@ public final class Controller implements Closeable {
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(200);
   private static final Duration BLOB_SCAN_INTERVAL = Duration.ofSeconds(1);
 
+  /** A scan reads every blob's id, so each this many jobs add one interval between two scans. */
+  private static final int JOBS_PER_BLOB_SCAN_INTERVAL = 10_000;
+
   private final ControllerState state;
   private final RaftNode raft;
   private final ReplicatedBlobStore blobs;
@@ -49,6 +53,9 @@ public final class Controller implements Closeable {
   private final PeriodicTask formatUpgrade;
   private @Nullable LeaderServices services;
   private long servicesTerm;
+
+  /** Confined to the blob maintenance thread. */
+  private int skippedBlobScanCount;
 
   /**
    * Where a controller runs.
@@ -73,7 +80,7 @@ public final class Controller implements Closeable {
             state);
     blobs = new ReplicatedBlobStore(localBlobs, new BlobGroup(), transport);
     blobMaintenance =
-        PeriodicTask.start("blob-maintenance", BLOB_SCAN_INTERVAL, blobs::runMaintenance);
+        PeriodicTask.start("blob-maintenance", BLOB_SCAN_INTERVAL, this::maintainBlobs);
     FormatUpgrader upgrader = new FormatUpgrader(raft, state, transport);
     formatUpgrade =
         PeriodicTask.start(
@@ -149,6 +156,16 @@ public final class Controller implements Closeable {
   /** Returns the time of the collectors' seals. Only the leader knows it. */
   public Instant getClusterTime() throws IOException {
     return requireServices().getClusterTime();
+  }
+
+  private void maintainBlobs() throws IOException {
+    AtomicInteger jobCount = new AtomicInteger();
+    state.runLocked(() -> jobCount.set(state.getJobs().listJobs().size()));
+    if (!blobs.isRecovered()
+        || skippedBlobScanCount++ >= jobCount.get() / JOBS_PER_BLOB_SCAN_INTERVAL) {
+      skippedBlobScanCount = 0;
+      blobs.runMaintenance();
+    }
   }
 
   private void runMaintenance() throws IOException {

@@ -83,7 +83,7 @@ class SharedCodeTest {
       request.endpointId = side == 0 ? firstCaller : secondCaller;
       request.addAccess(
           AccessHistory.READ_SITE, AccessType.READ, startMillis + 1 + side, readValue, readValue);
-      request.addWrite(startMillis + 10 + 10 * side, side == 0 ? firstValue : secondValue);
+      request.addWrite(startMillis + 10 + 10L * side, side == 0 ? firstValue : secondValue);
     }
   }
 }

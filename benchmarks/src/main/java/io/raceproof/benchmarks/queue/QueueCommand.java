@@ -29,7 +29,7 @@ import picocli.CommandLine.Option;
         "Measures verdicts per second, status and failover with a long replay queue and stand-in slots.")
 public final class QueueCommand implements Callable<Integer> {
   private static final int SUBMITTER_COUNT = 64;
-  private static final int WARM_UP_SECONDS = 20;
+  private static final int WARM_UP_SECONDS = 40;
   private static final long PROBE_INTERVAL_MILLIS = 1000;
   private static final Duration LEASE_TIMEOUT = Duration.ofMinutes(1);
 
@@ -38,7 +38,7 @@ public final class QueueCommand implements Callable<Integer> {
   @Option(
       names = "--classes",
       description = "Classes that are queued before the first lease (default: ${DEFAULT-VALUE}).")
-  int classCount = 160_000;
+  int classCount = 200_000;
 
   @Option(names = "--slots", description = "Stand-in slots (default: ${DEFAULT-VALUE}).")
   int slotCount = 1000;

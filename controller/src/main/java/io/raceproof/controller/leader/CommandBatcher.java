@@ -3,6 +3,7 @@ package io.raceproof.controller.leader;
 import io.raceproof.controller.raft.Consensus;
 import io.raceproof.controller.raft.NoLeaderException;
 import io.raceproof.controller.state.StateCommand;
+import io.raceproof.protocol.codec.Bytes;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -23,7 +24,7 @@ final class CommandBatcher {
    * {@code turn} completes with true if its caller must commit the next batch, and otherwise with
    * the result of another caller's commit.
    */
-  private record Submission(byte[] command, CompletableFuture<Boolean> turn) {}
+  private record Submission(Bytes command, CompletableFuture<Boolean> turn) {}
 
   private final Consensus consensus;
 
@@ -36,7 +37,7 @@ final class CommandBatcher {
 
   /** As {@link Consensus#submitCommand}, whose timeout also bounds the wait for earlier batches. */
   void submitCommand(byte[] command) throws IOException {
-    Submission submission = new Submission(command, new CompletableFuture<>());
+    Submission submission = new Submission(Bytes.wrap(command), new CompletableFuture<>());
     synchronized (this) {
       submissions.add(submission);
       if (submissions.size() == 1) {
@@ -48,7 +49,7 @@ final class CommandBatcher {
         commitBatch();
       }
     } catch (CompletionException e) {
-      throw new NoLeaderException("a batch of commands failed: " + e.getCause().getMessage());
+      throw new NoLeaderException("a batch of commands failed: " + e.getMessage());
     }
   }
 
@@ -68,11 +69,11 @@ final class CommandBatcher {
     List<byte[]> commands = new ArrayList<>();
     int byteCount = 0;
     for (Submission submission : submissions) {
-      byteCount += submission.command.length;
+      byteCount += submission.command.length();
       if (byteCount > MAX_BATCH_BYTES && !commands.isEmpty()) {
         break;
       }
-      commands.add(submission.command);
+      commands.add(submission.command.unwrap());
     }
     return commands;
   }

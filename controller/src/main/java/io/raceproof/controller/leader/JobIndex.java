@@ -20,7 +20,7 @@ import java.util.TreeSet;
 
 /**
  * The state's jobs, sorted by the ranks that they had when they were last examined. It is derived
- * from the state, and every operation does a bounded amount of work.
+ * from the state, and no operation reads the whole queue.
  *
  * <p>Replays only worsen the ranks of other sites' jobs, so a first job whose rank is still current
  * is the best one. Ranks improve when a job of the same sites ends, for which callers invoke {@link
@@ -28,13 +28,13 @@ import java.util.TreeSet;
  * lock.
  */
 final class JobIndex {
-  /** A new leader indexes a long queue over several calls, so that heartbeats get the lock. */
-  private static final int MAX_ADDED_COUNT = 4096;
+  /** A new leader indexes a long queue in parts, so that heartbeats and leases get the lock. */
+  private static final int MAX_ADDED_COUNT = 2048;
 
   /**
    * A search updates this many outdated ranks, and then settles for the best job that it has seen.
    */
-  private static final int UPDATES_PER_SEARCH = 8;
+  private static final int UPDATES_PER_SEARCH = 4;
 
   /**
    * The searches between two sweeps share this many further updates, so infrequent ones are exact.
@@ -70,25 +70,34 @@ final class JobIndex {
   private final NavigableMap<Long, JobRank> ranksByJobId = new TreeMap<>();
   private final Map<RecentReplays.SitePair, List<Long>> jobIdsBySites = new HashMap<>();
   private final Map<JobTier, TierIndex> tiers = new EnumMap<>(JobTier.class);
+
+  /** The jobs from {@code firstAddedId} through this one are indexed. */
   private long lastAddedId;
+
+  private long firstAddedId;
   private long lastSweptId;
   private int remainingUpdateCount = SHARED_UPDATE_COUNT;
 
-  JobIndex(JobRanker ranker) {
+  /** {@code lastJobId} is that of the newest job that an earlier leader may have queued. */
+  JobIndex(JobRanker ranker, long lastJobId) {
     this.ranker = ranker;
+    lastAddedId = lastJobId;
+    firstAddedId = lastJobId + 1;
   }
 
   /** Indexes the jobs that the state has gained. */
   void addNewJobs(ControllerState state, Instant now) {
-    List<Job> added = state.getJobs().listJobsAfter(lastAddedId, MAX_ADDED_COUNT);
-    added.forEach(ranker.recent()::recordEnqueue);
-    for (Job job : added) {
-      lastAddedId = job.id();
-      jobIdsBySites
-          .computeIfAbsent(RecentReplays.SitePair.of(job), unused -> new ArrayList<>(1))
-          .add(job.id());
-      addRank(ranker.computeRank(state, job, now));
+    addJobs(state, state.getJobs().listJobsAfter(lastAddedId), now);
+    if (ranksByJobId.size() - countJobs(JobTier.UNAVAILABLE) < MAX_ADDED_COUNT) {
+      addEarlierJobs(state, now);
     }
+  }
+
+  /**
+   * Indexes the next part of an earlier leader's queue. New bugs are at its end, which comes first.
+   */
+  void addEarlierJobs(ControllerState state, Instant now) {
+    addJobs(state, state.getJobs().listJobsBefore(firstAddedId, MAX_ADDED_COUNT), now);
   }
 
   /** Updates the jobs that have the sites of {@code job}, including itself. */
@@ -155,6 +164,18 @@ final class JobIndex {
   /** Returns up to {@code maxCount} of the tier's first jobs, which may have ended. */
   List<Job> listFirstJobs(JobTier tier, int maxCount) {
     return getTier(tier).best.stream().limit(maxCount).map(JobRank::job).toList();
+  }
+
+  private void addJobs(ControllerState state, List<Job> jobs, Instant now) {
+    jobs.forEach(ranker.recent()::recordEnqueue);
+    for (Job job : jobs) {
+      firstAddedId = Math.min(firstAddedId, job.id());
+      lastAddedId = Math.max(lastAddedId, job.id());
+      jobIdsBySites
+          .computeIfAbsent(RecentReplays.SitePair.of(job), unused -> new ArrayList<>(1))
+          .add(job.id());
+      addRank(ranker.computeRank(state, job, now));
+    }
   }
 
   private static boolean isSelectable(JobRank rank) {

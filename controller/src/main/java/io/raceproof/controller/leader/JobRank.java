@@ -1,6 +1,8 @@
 package io.raceproof.controller.leader;
 
 import io.raceproof.controller.state.Job;
+import io.raceproof.controller.state.Priority;
+import io.raceproof.protocol.witness.Anomaly;
 import java.util.Comparator;
 
 /**
@@ -22,24 +24,35 @@ record JobRank(
     JobTier baseTier,
     long usedSeconds,
     long replayCount,
+    Priority priority,
     int familiarity,
+    Anomaly anomaly,
     int congestedByteCount,
+    long jobId,
     Job job,
     long appearanceMillis) {
-  static final Comparator<JobRank> BEST_FIRST =
-      Comparator.comparing((JobRank rank) -> rank.baseTier.isBackground())
-          .thenComparing(JobRank::cost)
-          .thenComparing(JobRank::baseTier)
-          .thenComparingLong(JobRank::usedSeconds)
-          .thenComparingLong(JobRank::replayCount)
-          .thenComparing(rank -> rank.job.priority())
-          .thenComparingInt(JobRank::familiarity)
-          .thenComparing(rank -> rank.job.witness().anomaly())
-          .thenComparingInt(JobRank::congestedByteCount)
-          .thenComparingLong(rank -> rank.job.id());
+  static final Comparator<JobRank> BEST_FIRST = JobRank::compareRanks;
 
   static final Comparator<JobRank> NEWEST_FIRST =
-      Comparator.comparingLong((JobRank rank) -> -rank.appearanceMillis).thenComparing(BEST_FIRST);
+      (first, second) ->
+          first.appearanceMillis == second.appearanceMillis
+              ? compareRanks(first, second)
+              : Long.compare(second.appearanceMillis, first.appearanceMillis);
+
+  /** A chain of comparators that also read the jobs took a fifth of a busy leader's time. */
+  private static int compareRanks(JobRank first, JobRank second) {
+    int order = Boolean.compare(first.baseTier.isBackground(), second.baseTier.isBackground());
+    order = order != 0 ? order : first.cost.compareTo(second.cost);
+    order = order != 0 ? order : first.baseTier.compareTo(second.baseTier);
+    order = order != 0 ? order : Long.compare(first.usedSeconds, second.usedSeconds);
+    order = order != 0 ? order : Long.compare(first.replayCount, second.replayCount);
+    order = order != 0 ? order : first.priority.compareTo(second.priority);
+    order = order != 0 ? order : Integer.compare(first.familiarity, second.familiarity);
+    order = order != 0 ? order : first.anomaly.compareTo(second.anomaly);
+    order =
+        order != 0 ? order : Integer.compare(first.congestedByteCount, second.congestedByteCount);
+    return order != 0 ? order : Long.compare(first.jobId, second.jobId);
+  }
 
   /** Whether both ranks of one job put it at the same position of every index. */
   boolean hasSamePosition(JobRank other) {

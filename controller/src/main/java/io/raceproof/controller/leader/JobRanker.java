@@ -69,11 +69,14 @@ record JobRanker(
         baseTier,
         usedSeconds,
         replayCount,
+        job.priority(),
         countDoublings(endpointReplayCount)
             + countDoublings(recent.countPatternReplays(job))
             + countDoublings(recent.countSiteReplays(job))
             + countDoublings(recent.countCodeDismissals(job)),
+        job.witness().anomaly(),
         usage.isCongested() ? job.candidate().byteCount() : 0,
+        job.id(),
         job,
         untested.getFirstOfferTime(job.witness()).toEpochMilli()
             - BACKDATING_PER_REPLAY.toMillis() * backdatedCount);

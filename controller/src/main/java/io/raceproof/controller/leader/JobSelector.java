@@ -59,10 +59,10 @@ final class JobSelector {
   private int leasesSinceReportedJob;
   private int leasesSinceOverdueJob;
 
-  JobSelector(UntestedClasses untested, SlotUsage usage, LeaseTable leases) {
+  JobSelector(UntestedClasses untested, SlotUsage usage, LeaseTable leases, long lastJobId) {
     this.usage = usage;
     this.leases = leases;
-    index = new JobIndex(new JobRanker(recent, usage, leases, untested));
+    index = new JobIndex(new JobRanker(recent, usage, leases, untested), lastJobId);
   }
 
   /** {@code slotCount} is the total of all workers, or 0 if none has reported yet. */
@@ -125,6 +125,7 @@ final class JobSelector {
     shares.chargeLeases(now);
     idleWorkers.expirePolls(now);
     index.addNewJobs(state, now);
+    index.addEarlierJobs(state, now);
     index.sweepRanks(state, now);
   }
 

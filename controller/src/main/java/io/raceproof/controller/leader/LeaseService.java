@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -98,7 +99,9 @@ final class LeaseService implements ReplayQueue {
     withdrawals = new WithdrawalPolicy(access, configuration);
     this.access = access;
     this.nodes = nodes;
-    this.selector = new JobSelector(untested, usage, leases);
+    AtomicLong lastJobId = new AtomicLong();
+    access.runLocked(state -> lastJobId.set(state.getJobs().getLastJobId()));
+    this.selector = new JobSelector(untested, usage, leases, lastJobId.get());
   }
 
   @Override

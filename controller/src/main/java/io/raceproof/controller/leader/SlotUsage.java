@@ -5,7 +5,6 @@ import io.raceproof.controller.state.Job;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,12 +31,11 @@ final class SlotUsage {
   record Cost(long serviceMinutes, long endpointMinutes) implements Comparable<Cost> {
     static final Cost ZERO = new Cost(0, 0);
 
-    private static final Comparator<Cost> ORDER =
-        Comparator.comparingLong(Cost::serviceMinutes).thenComparingLong(Cost::endpointMinutes);
-
     @Override
     public int compareTo(Cost other) {
-      return ORDER.compare(this, other);
+      return serviceMinutes == other.serviceMinutes
+          ? Long.compare(endpointMinutes, other.endpointMinutes)
+          : Long.compare(serviceMinutes, other.serviceMinutes);
     }
   }
 

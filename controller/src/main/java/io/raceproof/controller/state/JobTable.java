@@ -38,15 +38,24 @@ public final class JobTable {
     return Collections.unmodifiableCollection(jobs.values());
   }
 
-  /** Returns the oldest {@code maxCount} jobs that were queued after {@code jobId}. */
-  public List<Job> listJobsAfter(long jobId, int maxCount) {
-    List<Job> later = new ArrayList<>();
+  /** Returns the jobs that were queued after {@code jobId}, oldest first. */
+  public List<Job> listJobsAfter(long jobId) {
+    return List.copyOf(jobs.tailMap(jobId, false).values());
+  }
+
+  /** Returns the newest {@code maxCount} jobs that were queued before {@code jobId}. */
+  public List<Job> listJobsBefore(long jobId, int maxCount) {
+    List<Job> earlier = new ArrayList<>();
     // A stream of the view would first count all its elements.
-    for (Iterator<Job> iterator = jobs.tailMap(jobId, false).values().iterator();
-        iterator.hasNext() && later.size() < maxCount; ) {
-      later.add(iterator.next());
+    for (Iterator<Job> iterator = jobs.headMap(jobId, false).descendingMap().values().iterator();
+        iterator.hasNext() && earlier.size() < maxCount; ) {
+      earlier.add(iterator.next());
     }
-    return later;
+    return earlier;
+  }
+
+  public long getLastJobId() {
+    return lastJobId;
   }
 
   public JobTotals getTotals() {

@@ -5,7 +5,9 @@ import static io.raceproof.controller.leader.Samples.createAnomaly;
 import static io.raceproof.controller.leader.Samples.createWitness;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.raceproof.controller.blob.BlobId;
 import io.raceproof.controller.state.JobTotals;
+import io.raceproof.controller.state.StateCommand;
 import io.raceproof.protocol.cluster.CandidateSink;
 import io.raceproof.protocol.cluster.FindingStore;
 import io.raceproof.protocol.cluster.PackedCandidate;
@@ -19,6 +21,7 @@ import io.raceproof.protocol.witness.Signature;
 import io.raceproof.protocol.witness.Witness;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -181,6 +184,33 @@ class JobOrderTest {
     assertThat(queue.leaseJob("warm", Set.of(Samples.SERVICE))).isNotNull();
     leader.now = leader.now.plus(IdleWorkers.MAX_WAIT);
     assertThat(queue.leaseJob("cold", Set.of())).isNotNull();
+  }
+
+  @Test
+  void newLeaderOfALongQueueLeasesTheLastAnomalyFirstAndThenEveryJob() throws IOException {
+    PackedCandidate packed =
+        PackedCandidate.of(Samples.createCandidate(createAnomaly(1), Samples.SERVICE, "build-1"));
+    BlobId candidate = leader.blobs.storeBlob(packed.compressed().unwrap());
+    int jobCount = 5000;
+    for (int signature = jobCount; signature > 0; signature--) {
+      leader.state.applyCommand(
+          new StateCommand.EnqueueCandidate(
+                  createWitness(
+                      signature, 1, signature == 1 ? Anomaly.OVERWRITTEN_READ : Anomaly.NONE),
+                  packed.conflict(),
+                  candidate,
+                  leader.now,
+                  /* samplesReports= */ true)
+              .encode());
+    }
+    leader.startTerm();
+
+    assertThat(leader.leaseJob().jobId()).isEqualTo(leader.state.getJobs().getLastJobId());
+    Set<Long> leasedIds = new HashSet<>();
+    for (ReplayJob job = leader.leaseJob(); job != null; job = leader.leaseJob()) {
+      assertThat(leasedIds.add(job.jobId())).isTrue();
+    }
+    assertThat(leasedIds).hasSize(jobCount - 1);
   }
 
   /** Leases expire, leaders change and findings are deleted while the queue drains. */
