@@ -86,6 +86,11 @@ public final class Redactor {
     return forEntry ? this : createForEntry();
   }
 
+  /** Returns an object that is the same for redactors whose names mean the same. */
+  public Object getNameRules() {
+    return names;
+  }
+
   public EntryCredentials getCredentials() {
     return credentials;
   }

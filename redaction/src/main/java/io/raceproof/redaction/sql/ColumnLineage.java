@@ -5,7 +5,6 @@ import static io.raceproof.redaction.sql.TemplateNode.getNode;
 import static io.raceproof.redaction.sql.TemplateNode.splitNodes;
 
 import io.raceproof.redaction.sql.TemplateNode.Kind;
-import io.raceproof.stores.sql.model.SqlStatement;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -44,7 +44,7 @@ final class ColumnLineage {
   private static final Pattern PATH_FUNCTION =
       Pattern.compile("jsonb?_(?:extract|value|query|path_query)\\w*|current_setting");
 
-  private final SqlStatement statement;
+  private final IntFunction<String> slotTexts;
   private final Predicate<String> filter;
   private final List<TemplateNode> nodes;
   private final List<Item> outputs;
@@ -64,10 +64,10 @@ final class ColumnLineage {
   }
 
   /** Only names that {@code filter} accepts count as sources. */
-  ColumnLineage(SqlStatement statement, Predicate<String> filter) {
-    this.statement = statement;
+  ColumnLineage(String template, IntFunction<String> slotTexts, Predicate<String> filter) {
+    this.slotTexts = slotTexts;
     this.filter = filter;
-    nodes = TemplateNode.parseTemplate(statement.template());
+    nodes = TemplateNode.parseTemplate(template);
     outputs = resolveQuery(nodes);
   }
 
@@ -155,9 +155,7 @@ final class ColumnLineage {
   }
 
   private String getSlotText(TemplateNode slot) {
-    return slot.slotIndex() < statement.values().size()
-        ? statement.getValue(slot.slotIndex()).text()
-        : "";
+    return slotTexts.apply(slot.slotIndex());
   }
 
   private void addSource(String name, Set<String> sources) {

@@ -6,36 +6,17 @@ import io.raceproof.stores.sql.model.Execution;
 import io.raceproof.stores.sql.model.SqlResult;
 import io.raceproof.stores.sql.model.SqlStatement;
 import io.raceproof.stores.sql.model.SqlValue;
-import io.raceproof.stores.sql.model.StatementModel;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** Redacts parameters, literals and cells by their column's name and by their content. */
 public final class SqlRedaction {
-  private static final int MAX_CLAUSE_LENGTH = 1024;
-  private static final Pattern CLAUSE_BOUNDARY = Pattern.compile("(?i)\\b(?:from|where|and|or)\\b");
-  private static final Pattern WORD_SEPARATOR = Pattern.compile("\\W+");
-
-  /** Syntax under which the model's column may be an alias, or a document with named parts. */
-  private static final Pattern INDIRECT_NAME =
-      Pattern.compile("(?i).select\\b|returning|json|hstore|[-#]>|\\[");
-
-  private static final Pattern INSERT = Pattern.compile("(?i)\\binsert\\b");
-  private static final Pattern WRITE = Pattern.compile("(?i)\\b(?:insert|merge|replace|set)\\b");
-  private static final Pattern INDIRECT_SOURCE =
-      Pattern.compile("(?i)\\( ?(?:values|select)\\b|\\b(?:from|using|join) \\w+ ?\\(");
-  private static final int MAX_OPERATOR_LENGTH = 8;
-  private static final Pattern COMPARED_SLOT = Pattern.compile("(?i)(?:[=<>]|like|\\bin) ?\\(?$");
-
   /** A text whose name the catalog does not give may be a secret. */
   static final String SECRET_NAME = "secret";
 
@@ -48,15 +29,17 @@ public final class SqlRedaction {
   }
 
   public Execution redactExecution(Execution execution) {
-    List<Set<String>> slotNames = listSlotNames(execution.statement(), execution.model());
-    SqlStatement statement = redactStatement(execution, slotNames);
+    NamingPlan plan = NamingPlan.getPlan(execution, redactor, catalog);
+    SqlStatement statement = redactStatement(execution, plan);
     SqlResult result = execution.result();
     List<List<SqlValue>> rows = new ArrayList<>(result.rows());
     if (!rows.isEmpty()) {
-      List<Set<String>> names = listOutputNames(execution);
-      Set<String> labels = listFilterLabels(execution.statement(), slotNames, names);
-      List<Integer> valueIndexes = LabeledColumns.listValueIndexes(names, slotNames);
-      rows.replaceAll(row -> redactRow(row, names, valueIndexes, labels));
+      NamingPlan.Row output = plan.getOutput(execution, redactor, catalog);
+      Set<String> labels =
+          output.valueIndexes().isEmpty()
+              ? Set.of()
+              : listFilterLabels(execution.statement(), plan.getSlotNames(), output.names());
+      rows.replaceAll(row -> redactRow(row, output.names(), output.valueIndexes(), labels));
     }
     return new Execution(
         statement,
@@ -65,156 +48,24 @@ public final class SqlRedaction {
             result.errorState(), result.updateCount(), result.truncated(), result.columns(), rows));
   }
 
-  private SqlStatement redactStatement(Execution execution, List<Set<String>> names) {
+  private SqlStatement redactStatement(Execution execution, NamingPlan plan) {
     List<SqlValue> values = execution.statement().values();
     List<SqlValue> redacted = new ArrayList<>(values.size());
-    for (int end : listRowEnds(execution.model(), values.size())) {
-      List<Set<String>> rowNames = names.subList(redacted.size(), end);
-      List<SqlValue> row = values.subList(redacted.size(), end);
-      redacted.addAll(
-          redactRow(row, rowNames, LabeledColumns.listValueIndexes(rowNames, List.of()), Set.of()));
+    for (NamingPlan.Row slots : plan.getSlotRows()) {
+      List<SqlValue> row = values.subList(redacted.size(), redacted.size() + slots.names().size());
+      redacted.addAll(redactRow(row, slots.names(), slots.valueIndexes(), Set.of()));
     }
     return new SqlStatement(execution.statement().template(), redacted);
   }
 
-  /** Splits the slots by inserted row if each row has as many. Otherwise they are one row. */
-  private static List<Integer> listRowEnds(StatementModel model, int slotCount) {
-    List<List<StatementModel.Assignment>> rows = model.insertedRows();
-    if (rows.size() < 2 || slotCount % rows.size() != 0) {
-      return List.of(slotCount);
-    }
-    List<Integer> ends = new ArrayList<>();
-    int rowLength = slotCount / rows.size();
-    for (List<StatementModel.Assignment> row : rows) {
-      int start = ends.size() * rowLength;
-      if (row.stream()
-          .mapToInt(cell -> cell.operand().slotIndex())
-          .anyMatch(index -> index >= 0 && (index < start || index >= start + rowLength))) {
-        return List.of(slotCount);
-      }
-      ends.add(start + rowLength);
-    }
-    return ends;
-  }
-
-  private List<Set<String>> listSlotNames(SqlStatement statement, StatementModel model) {
-    String[] columns = model.listSlotColumns(statement.values().size());
-    List<Set<String>> names = new ArrayList<>(columns.length);
-    String template = statement.template();
-    String[] positionalNames = listPositionalNames(template, model, columns);
-    List<String> writtenColumns = listIndirectColumns(template);
-    Matcher boundary = CLAUSE_BOUNDARY.matcher(template);
-    int slotOffset = 0;
-    int clauseStart = 0;
-    int clauseEnd = 0;
-    for (int index = 0; index < columns.length; index++) {
-      slotOffset = Math.max(slotOffset, template.indexOf('?', index == 0 ? 0 : slotOffset + 1));
-      boolean text = statement.getValue(index).type() == SqlValue.Type.TEXT;
-      // A number inside an expression, such as a hash's cost, is no value of the column.
-      if (columns[index].startsWith("#") || text || !model.kind().isInsert()) {
-        columns[index] =
-            text && positionalNames[index].equals(PositionalNames.UNKNOWN_NAME)
-                ? SECRET_NAME
-                : positionalNames[index];
-      }
-      if (columns[index].isEmpty() && text) {
-        while (clauseEnd <= slotOffset && clauseEnd < template.length()) {
-          clauseStart = clauseEnd;
-          clauseEnd = boundary.find() ? boundary.start() : template.length();
-        }
-        columns[index] =
-            findSecretColumn(
-                template.substring(
-                    Math.max(clauseStart, slotOffset - MAX_CLAUSE_LENGTH),
-                    Math.min(clauseEnd, slotOffset + MAX_CLAUSE_LENGTH)));
-      }
-      SqlValue value = statement.getValue(index);
-      boolean sourceCell =
-          !writtenColumns.isEmpty()
-              && columns[index].isEmpty()
-              && (text || value.type() == SqlValue.Type.ARRAY)
-              && !COMPARED_SLOT
-                  .matcher(template)
-                  .region(Math.max(0, slotOffset - MAX_OPERATOR_LENGTH), slotOffset)
-                  .find();
-      names.add(new LinkedHashSet<>(List.of(columns[index])));
-      if (sourceCell) {
-        names.get(index).addAll(writtenColumns);
-      }
-    }
-    if (Arrays.asList(positionalNames).contains("") || INDIRECT_NAME.matcher(template).find()) {
-      SlotSources.addNames(createLineage(statement), names);
-    }
-    return names;
-  }
-
-  private ColumnLineage createLineage(SqlStatement statement) {
-    Set<String> mapNames =
-        LabeledColumns.listMapNames(WORD_SEPARATOR.splitAsStream(statement.template()));
-    return new ColumnLineage(statement, name -> isRelevantName(name) || mapNames.contains(name));
-  }
-
-  private boolean isRelevantName(String name) {
-    return redactor.isSensitiveField(name)
-        || SiblingNames.isLabelField(name)
-        || SiblingNames.isValueField(name);
-  }
-
-  private String[] listPositionalNames(String template, StatementModel model, String[] columns) {
-    String[] names = columns.clone();
-    if (model.kind().isInsert() || model.kind() == StatementModel.Kind.UNPARSED) {
-      Arrays.setAll(names, index -> columns[index].startsWith("#") ? "" : columns[index]);
-      if (Arrays.asList(names).contains("")) {
-        PositionalNames.resolveSlots(template, names, catalog);
-      }
-    } else if (Arrays.asList(names).contains("") && INSERT.matcher(template).find()) {
-      PositionalNames.resolveInsertedSlots(template, names, catalog);
-    }
-    if (Arrays.asList(names).contains("")) {
-      PositionalNames.resolveDerivedTables(template, names, redactor::isSensitiveField);
-    }
-    return names;
-  }
-
-  /**
-   * Returns the sensitive columns of a write whose values come through a subquery or a function.
-   * Any of its texts that has no name may go to one of them.
-   */
-  private List<String> listIndirectColumns(String template) {
-    return INDIRECT_SOURCE.matcher(template).find() && WRITE.matcher(template).find()
-        ? WORD_SEPARATOR
-            .splitAsStream(template)
-            .distinct()
-            .filter(redactor::isSensitiveField)
-            .toList()
-        : List.of();
-  }
-
-  private List<Set<String>> listOutputNames(Execution execution) {
-    List<String> labels = execution.result().columns();
-    List<StatementModel.Output> outputs = execution.model().outputs();
-    boolean indirect = INDIRECT_NAME.matcher(execution.statement().template()).find();
-    ColumnLineage lineage = null;
-    List<Set<String>> names = new ArrayList<>(labels.size());
-    for (int index = 0; index < labels.size(); index++) {
-      Set<String> columnNames = new LinkedHashSet<>();
-      boolean modeled = outputs.size() == labels.size() && outputs.get(index).columns().size() == 1;
-      if (modeled && outputs.get(index).form() != StatementModel.Output.Form.COUNT) {
-        columnNames.add(outputs.get(index).columns().get(0).name());
-      }
-      columnNames.add(labels.get(index));
-      if (indirect || !modeled || hasCompositeCell(execution, index)) {
-        lineage = lineage != null ? lineage : createLineage(execution.statement());
-        columnNames.addAll(lineage.findOutputSources(labels, index));
-      }
-      names.add(columnNames);
-    }
-    return names;
-  }
-
   /** The model takes the {@code u} of {@code select u from users u} for a column. */
-  private static boolean hasCompositeCell(Execution execution, int columnIndex) {
-    return execution.result().rows().stream().anyMatch(row -> isComposite(row.get(columnIndex)));
+  static boolean hasCompositeCell(Execution execution, int columnIndex) {
+    for (List<SqlValue> row : execution.result().rows()) {
+      if (isComposite(row.get(columnIndex))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean isComposite(SqlValue value) {
@@ -255,7 +106,7 @@ public final class SqlRedaction {
       List<Set<String>> names,
       List<Integer> valueIndexes,
       Set<String> filterLabels) {
-    List<Set<String>> cellNames = new ArrayList<>(names);
+    List<Set<String>> cellNames = valueIndexes.isEmpty() ? names : new ArrayList<>(names);
     Set<String> labels = valueIndexes.isEmpty() ? Set.of() : listLabels(row, names, column -> true);
     for (int index : valueIndexes) {
       cellNames.set(index, new LinkedHashSet<>(names.get(index)));
@@ -293,18 +144,6 @@ public final class SqlRedaction {
         .filter(name -> redactor.coversValue(name, bytes))
         .findFirst()
         .orElse(first);
-  }
-
-  /**
-   * A text whose column is unknown, as in {@code crypt(?, password)}, may belong to any secret
-   * column that its clause names.
-   */
-  private String findSecretColumn(String clause) {
-    return WORD_SEPARATOR
-        .splitAsStream(clause)
-        .filter(redactor::isSecretField)
-        .findFirst()
-        .orElse("");
   }
 
   private SqlValue redactValue(String column, SqlValue value) {

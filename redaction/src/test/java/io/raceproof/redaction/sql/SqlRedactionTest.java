@@ -12,6 +12,7 @@ import io.raceproof.stores.sql.model.SqlTemplate;
 import io.raceproof.stores.sql.model.SqlValue;
 import io.raceproof.stores.sql.model.StatementCache;
 import io.raceproof.stores.sql.model.StatementModel;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
@@ -126,6 +127,39 @@ class SqlRedactionTest {
               assertThat(createRedaction().redactExecution(execution).result())
                   .isEqualTo(execution.result());
             });
+  }
+
+  /** Each case has one template, so that its second execution could reuse the first one's names. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "select data->>'color' from t | v | hunter2x9 | select data->>'password' from t | v | hunter2x9",
+        "update t set d = json_set(d, '$.color', 'hunter2x9') | v | 1 | update t set d = json_set(d, '$.password', 'hunter2x9') | v | 1",
+        "select * from t | color | hunter2x9 | select * from t | password | hunter2x9",
+        "select u from users u | u | hunter2x9 | select u from users u | u | (7,hunter2x9)",
+        "select value from t where name = 'color' | value | hunter2x9 | select value from t where name = 'password' | value | hunter2x9",
+      })
+  void anEarlierExecutionOfTheTemplateHidesNoSecret(
+      String firstSql, String firstLabel, String firstCell, String sql, String label, String cell) {
+    Redactor redactor = createRedactor();
+    List<Execution> redacted = new ArrayList<>();
+    for (List<String> parts :
+        List.of(List.of(firstSql, firstLabel, firstCell), List.of(sql, label, cell))) {
+      SqlStatement statement = parseStatement(parts.get(0));
+      redacted.add(
+          new SqlRedaction(redactor, schema -> SchemaNames.UNKNOWN)
+              .redactExecution(
+                  new Execution(
+                      statement,
+                      MODELS.getModel(statement.template()).join(),
+                      createResult(parts.get(1), parts.get(2)))));
+    }
+
+    assertThat(redacted.get(0).statement() + " " + redacted.get(0).result()).contains("hunter2x9");
+    assertThat(redacted.get(1).statement() + " " + redacted.get(1).result())
+        .doesNotContain("hunter2x9");
   }
 
   private static Execution redactExecution(String sql, SqlResult result) {

@@ -27,7 +27,9 @@ final class ConnectionHandler implements CallHandler {
           "clientPrepareStatement",
           "serverPrepareStatement" -> {
         Object statement = requireNonNull(call.invokeDriver());
-        if (call.isMadeByDriver()) {
+        // Reading the stack costs more than all other work for a statement.
+        if (!(argument instanceof String known && session.isApplicationSql(known))
+            && call.isMadeByDriver()) {
           InterceptionAdvice.removeHandler(statement);
         } else {
           SqlTemplate template = argument instanceof String sql ? session.getTemplate(sql) : null;

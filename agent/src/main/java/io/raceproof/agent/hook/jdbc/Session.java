@@ -84,6 +84,10 @@ final class Session {
     return server;
   }
 
+  boolean isApplicationSql(String sql) {
+    return Templates.isCached(sql, identity.dialect());
+  }
+
   SqlTemplate getTemplate(String sql) {
     return Templates.getTemplate(sql, identity.dialect());
   }

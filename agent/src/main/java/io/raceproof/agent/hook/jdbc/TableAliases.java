@@ -27,6 +27,9 @@ final class TableAliases {
       List<Execution> executions,
       SqlIdentity identity,
       Function<String, TableLinks> links) {
+    if (!hasAlias(executions, identity, links)) {
+      return accesses;
+    }
     Map<String, Set<Location>> locations = new HashMap<>();
     for (Execution execution : executions) {
       for (TableScan scan : execution.model().scans()) {
@@ -53,5 +56,18 @@ final class TableAliases {
       }
     }
     return List.copyOf(resolved);
+  }
+
+  private static boolean hasAlias(
+      List<Execution> executions, SqlIdentity identity, Function<String, TableLinks> links) {
+    for (Execution execution : executions) {
+      for (TableScan scan : execution.model().scans()) {
+        if (links.apply(scan.schema()).isLinked(scan.table())
+            || !execution.locateScan(scan, identity).equals(identity)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 }

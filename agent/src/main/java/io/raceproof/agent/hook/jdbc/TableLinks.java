@@ -91,6 +91,10 @@ record TableLinks(
     }
   }
 
+  boolean isLinked(String relation) {
+    return parentsByPartition.containsKey(relation) || tablesByView.containsKey(relation);
+  }
+
   /** Returns the names under which other statements may access the rows of {@code relation}. */
   Set<String> listNames(String relation) {
     Set<String> names = new LinkedHashSet<>();

@@ -34,6 +34,11 @@ final class Templates {
     var unused = MODELS.getModel("UPDATE t SET n = n + ? WHERE id IN (SELECT max(id) FROM t)");
   }
 
+  /** Whether the application has recently used {@code sql}. */
+  static boolean isCached(String sql, SqlDialect dialect) {
+    return SharedTemplates.getTemplates(dialect).get(sql) != null;
+  }
+
   static SqlTemplate getTemplate(String sql, SqlDialect dialect) {
     BoundedCache<String, SqlTemplate> templates = SharedTemplates.getTemplates(dialect);
     SqlTemplate template = templates.get(sql);

@@ -82,7 +82,11 @@ public record SqlValue(Type type, String text) {
 
   public static String foldText(String text) {
     String lowerCase = text.stripTrailing().toLowerCase(Locale.ROOT);
-    return lowerCase.chars().allMatch(character -> character < 0x80)
+    int asciiLength = 0;
+    while (asciiLength < lowerCase.length() && lowerCase.charAt(asciiLength) < 0x80) {
+      asciiLength++;
+    }
+    return asciiLength == lowerCase.length()
         ? lowerCase
         : Normalizer.normalize(lowerCase, Normalizer.Form.NFD).replaceAll("\\p{M}", "");
   }
