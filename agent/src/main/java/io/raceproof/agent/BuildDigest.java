@@ -27,7 +27,7 @@ import java.util.zip.CRC32;
 final class BuildDigest {
   private static final String CLASS_SUFFIX = ".class";
 
-  private static final Pattern ARCHIVE_CLASS_ROOT = Pattern.compile("^(BOOT|WEB)-INF/classes/");
+  private static final String[] ARCHIVE_CLASS_ROOTS = {"BOOT-INF/classes/", "WEB-INF/classes/"};
   private static final Pattern NESTED_LIBRARY =
       Pattern.compile("(BOOT|WEB)-INF/lib(-provided)?/[^/]+\\.jar");
   private static final Set<String> ARCHIVE_DIRECTORIES =
@@ -173,9 +173,16 @@ final class BuildDigest {
   private void addEntry(String name, long checksum) {
     // Unpacking an executable jar may drop its launcher.
     if (!name.startsWith("org/springframework/boot/loader/")) {
-      digest +=
-          Hashing.combineHashes(
-              Hashing.hashText(ARCHIVE_CLASS_ROOT.matcher(name).replaceFirst("")), checksum);
+      digest += Hashing.combineHashes(Hashing.hashText(removeClassRoot(name)), checksum);
     }
+  }
+
+  private static String removeClassRoot(String name) {
+    for (String root : ARCHIVE_CLASS_ROOTS) {
+      if (name.startsWith(root)) {
+        return name.substring(root.length());
+      }
+    }
+    return name;
   }
 }

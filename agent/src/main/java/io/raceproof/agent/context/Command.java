@@ -128,6 +128,28 @@ public final class Command {
     }
   }
 
+  /** Whether the event would not be sent if the command ended at once. */
+  public boolean startsSampledOut() {
+    return task.scope.isSampledOut(startMicros, startMicros);
+  }
+
+  /**
+   * Ends the command in place of {@link #finish} if its event is sampled out, so that its hook need
+   * not copy the result. Otherwise returns false, and does nothing.
+   */
+  public boolean trySkipEvent() {
+    if (!startsSampledOut()) {
+      return false;
+    }
+    long endMicros = Step.readClock();
+    boolean skipped = task.scope.isSampledOut(startMicros, endMicros);
+    if (skipped) {
+      AgentRuntime.getBackend().skipEvent(EventKind.COMMAND, startMicros, endMicros);
+      discard();
+    }
+    return skipped;
+  }
+
   /** Ends a command that was never sent, without an event. */
   public void discard() {
     EntryMemory.releaseBytes(reservation);

@@ -104,6 +104,11 @@ final class EntryScope implements EventHold {
     return entrySkipped;
   }
 
+  /** Whether an event with these times, other than the entry's own, would not be sent. */
+  boolean isSampledOut(long startMicros, long endMicros) {
+    return entrySkipped || AgentRuntime.getBackend().isSampledOut(startMicros, endMicros);
+  }
+
   @Override
   public boolean isReleased() {
     return eventsReleased;

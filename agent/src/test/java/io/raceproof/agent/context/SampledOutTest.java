@@ -49,6 +49,20 @@ class SampledOutTest implements Backend {
     assertThat(built).containsExactly(EventKind.ENTRY, EventKind.COMMAND);
   }
 
+  @Test
+  void aHookMaySkipOnlyACommandThatIsSampledOut() {
+    try (Activation ignored = Tracer.activate(entry.getTask())) {
+      assertThat(Command.begin(0, 1).trySkipEvent()).isTrue();
+      Command kept = Command.begin(0, 1);
+      sampledOut = false;
+      assertThat(kept.trySkipEvent()).isFalse();
+      kept.finish(content);
+    }
+
+    assertThat(skipped).containsExactly(EventKind.COMMAND);
+    assertThat(built).containsExactly(EventKind.COMMAND);
+  }
+
   private void finishCommand() {
     try (Activation ignored = Tracer.activate(entry.getTask())) {
       Command.begin(0, 1).finish(content);

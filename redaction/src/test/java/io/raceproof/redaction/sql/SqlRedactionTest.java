@@ -157,8 +157,9 @@ class SqlRedactionTest {
                       createResult(parts.get(1), parts.get(2)))));
     }
 
-    assertThat(redacted.get(0).statement() + " " + redacted.get(0).result()).contains("hunter2x9");
-    assertThat(redacted.get(1).statement() + " " + redacted.get(1).result())
+    assertThat(redacted.get(0).statement() + " " + redacted.get(0).result().rows())
+        .contains("hunter2x9");
+    assertThat(redacted.get(1).statement() + " " + redacted.get(1).result().rows())
         .doesNotContain("hunter2x9");
   }
 

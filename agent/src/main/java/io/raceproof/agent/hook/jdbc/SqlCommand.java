@@ -193,8 +193,25 @@ final class SqlCommand {
           () -> replied ? results.listExecutions(null, (SQLException) failure) : expected);
       throw failure;
     }
-    finishCommand(command, Completion.REPLIED, () -> results.listExecutions(returned, null));
+    // A write's result is needed by its transaction's end, which may not be sampled out.
+    if (!(isQuery(expected) && trySkipCommand(command))) {
+      finishCommand(command, Completion.REPLIED, () -> results.listExecutions(returned, null));
+    }
     return returned;
+  }
+
+  private static boolean isQuery(List<Execution> executions) {
+    return executions.size() == 1 && executions.get(0).model().kind() == StatementModel.Kind.SELECT;
+  }
+
+  private static boolean trySkipCommand(PendingCommand pending) {
+    try {
+      return pending.command.trySkipEvent();
+    } catch (RuntimeException | Error failure) {
+      pending.command.discard();
+      reportFailure(failure);
+      return true;
+    }
   }
 
   private @Nullable PendingCommand beginCommand(

@@ -36,6 +36,10 @@ final class ConsumerState {
   private List<KafkaRecord> currentRecords = List.of();
   private boolean awaitingDelivery;
   private boolean polledByApplication;
+  private long pollingThreadId = -1;
+
+  /** Whether application code was on the stack of that thread's first poll with records. */
+  private boolean applicationThread;
 
   private ConsumerState(@Nullable String groupId) {
     identity =
@@ -84,7 +88,13 @@ final class ConsumerState {
 
   void endPoll(ConsumerRecords<?, ?> records) {
     awaitingDelivery = !records.isEmpty();
-    polledByApplication = awaitingDelivery && SiteCapture.findOutermostMethod() != null;
+    long threadId = Thread.currentThread().getId();
+    // A consumer's thread polls from one loop, and reading the stack costs more than a delivery.
+    if (awaitingDelivery && threadId != pollingThreadId) {
+      pollingThreadId = threadId;
+      applicationThread = SiteCapture.findOutermostMethod() != null;
+    }
+    polledByApplication = awaitingDelivery && applicationThread;
   }
 
   /** Whether iteration marks deliveries. A framework also iterates records for its own purposes. */

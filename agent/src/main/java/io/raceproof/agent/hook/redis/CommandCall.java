@@ -115,7 +115,7 @@ final class CommandCall implements RedisCall, ContentSource {
     }
     CommandCall call = new CommandCall(endpoint, request, step, site);
     if (route != null) {
-      if (!request.transaction()) {
+      if (!request.transaction() && !step.startsSampledOut()) {
         call.runProbe(route, request.commands().get(0));
       }
       PipelinedCalls.addCall(call);
@@ -200,7 +200,7 @@ final class CommandCall implements RedisCall, ContentSource {
       endpoint.recordAccess(this::listKeys);
       return;
     }
-    reply = copyValue(receivedReply);
+    reply = receivedReply;
     endCall(Completion.REPLIED);
   }
 
@@ -321,7 +321,12 @@ final class CommandCall implements RedisCall, ContentSource {
     if (RedisClassifier.mayAcquireLock(request) || step.getTask().holdsLock()) {
       updateLocks();
     }
-    step.finish(this);
+    RedisValue received = reply;
+    reply = null;
+    if (!step.trySkipEvent()) {
+      reply = received == null ? null : copyValue(received);
+      step.finish(this);
+    }
   }
 
   private void updateLocks() {
