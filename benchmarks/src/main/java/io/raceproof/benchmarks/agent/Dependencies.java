@@ -73,6 +73,12 @@ final class Dependencies implements AutoCloseable {
     return collector.getAddress();
   }
 
+  void resetCounts() {
+    eventCount.reset();
+    spanByteCount.reset();
+    batchBytesByService.clear();
+  }
+
   long getEventCount() {
     return eventCount.sum();
   }

@@ -18,7 +18,7 @@ import picocli.CommandLine.Option;
 /** Warms up variants, and measures them in alternating rounds. */
 final class Rounds {
   private static final int DISCARDED_ROUND_COUNT = 2;
-  private static final long FINAL_FLUSH_MILLIS = 2000;
+  private static final long FLUSH_MILLIS = 2000;
 
   @Option(names = "--rate", description = "Requests per second.")
   private int rate = 2000;
@@ -97,12 +97,12 @@ final class Rounds {
       cpus.pinToLoadCpus(ProcessHandle.current());
       cpus.pinToLoadCpus(dependencies.getRedisProcess());
       try {
-        runRounds(variants, cpus, seed);
+        runRounds(variants, cpus, dependencies, seed);
       } finally {
         cpus.unpinProcess(ProcessHandle.current());
       }
       // Closing kills a process with the events that it has not sent.
-      Thread.sleep(FINAL_FLUSH_MILLIS);
+      Thread.sleep(FLUSH_MILLIS);
       List<Variant.Result> results = new ArrayList<>();
       for (Variant.Specification specification : specifications) {
         results.add(
@@ -118,7 +118,7 @@ final class Rounds {
   }
 
   /** The first rounds are discarded: pinning and the pauses between rounds deoptimize code. */
-  private void runRounds(List<Variant> variants, CpuSets cpus, long seed)
+  private void runRounds(List<Variant> variants, CpuSets cpus, Dependencies dependencies, long seed)
       throws IOException, InterruptedException, ExecutionException {
     for (Variant variant : variants) {
       cpus.pinToServiceCpus(variant.getProcess());
@@ -127,6 +127,9 @@ final class Rounds {
     Random random = new Random(seed);
     for (int round = -DISCARDED_ROUND_COUNT; round < roundCount; round++) {
       if (round == 0) {
+        // An agent may drop events while the warm-up overloads it.
+        Thread.sleep(FLUSH_MILLIS);
+        dependencies.resetCounts();
         variants.forEach(Variant::discardRounds);
         System.err.println("bench: measuring " + roundCount + " rounds");
       }

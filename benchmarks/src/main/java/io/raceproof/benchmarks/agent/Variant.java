@@ -99,6 +99,7 @@ final class Variant implements AutoCloseable {
   void discardRounds() {
     rounds.clear();
     p99Micros.clear();
+    sentRequestCount = 0;
   }
 
   ProcessHandle getProcess() {
