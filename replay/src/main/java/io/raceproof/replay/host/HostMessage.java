@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.image.ImageRequest;
+import io.raceproof.replay.proof.DismissalStore;
 import java.util.List;
 
 /** What a {@link SandboxHost} sends to its worker. */
@@ -12,10 +13,17 @@ import java.util.List;
   @JsonSubTypes.Type(HostReply.class),
   @JsonSubTypes.Type(HostMessage.ReaderQuery.class),
   @JsonSubTypes.Type(HostMessage.ImageQuery.class),
-  @JsonSubTypes.Type(HostMessage.ChunkQuery.class)
+  @JsonSubTypes.Type(HostMessage.ChunkQuery.class),
+  @JsonSubTypes.Type(HostMessage.DismissalQuery.class),
+  @JsonSubTypes.Type(HostMessage.NewDismissal.class)
 })
 public sealed interface HostMessage
-    permits HostReply, HostMessage.ReaderQuery, HostMessage.ImageQuery, HostMessage.ChunkQuery {
+    permits HostReply,
+        HostMessage.ReaderQuery,
+        HostMessage.ImageQuery,
+        HostMessage.ChunkQuery,
+        HostMessage.DismissalQuery,
+        HostMessage.NewDismissal {
   /** Interrupts a job until the worker sends {@link HostRequest.SupplyReaders}. */
   record ReaderQuery(List<Resource> keys) implements HostMessage {}
 
@@ -24,4 +32,10 @@ public sealed interface HostMessage
 
   /** Asks for a part of a file that a {@link HostRequest.ReplaceBuilds} lists. */
   record ChunkQuery(String path, long offset) implements HostMessage {}
+
+  /** Interrupts a job until the worker sends {@link HostRequest.SupplyDismissal}. */
+  record DismissalQuery(long planHash) implements HostMessage {}
+
+  /** Gets no answer. It is sent at once, because the job may be preempted in a later search. */
+  record NewDismissal(long planHash, DismissalStore.Dismissal dismissal) implements HostMessage {}
 }

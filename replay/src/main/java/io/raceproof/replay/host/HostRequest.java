@@ -9,6 +9,7 @@ import io.raceproof.protocol.finding.Bundle;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.image.UnpackedImage;
 import io.raceproof.protocol.witness.Candidate;
+import io.raceproof.replay.proof.DismissalStore;
 import io.raceproof.replay.proof.ProvenCauses;
 import io.raceproof.sandbox.archive.ClassArchive;
 import io.raceproof.sandbox.redeploy.BuildManifest;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(HostRequest.SupplyImage.class),
   @JsonSubTypes.Type(HostRequest.SupplyChunk.class),
   @JsonSubTypes.Type(HostRequest.ReplaceBuilds.class),
+  @JsonSubTypes.Type(HostRequest.SupplyDismissal.class),
   @JsonSubTypes.Type(HostRequest.SetArchives.class)
 })
 public sealed interface HostRequest {
@@ -68,6 +70,9 @@ public sealed interface HostRequest {
   record ReplaceBuilds(
       Map<String, ServiceEntry> catalog, Set<String> services, BuildManifest manifest)
       implements HostRequest {}
+
+  /** Answers a {@link HostMessage.DismissalQuery}. */
+  record SupplyDismissal(DismissalStore.@Nullable Dismissal dismissal) implements HostRequest {}
 
   record CheckService(String service) implements HostRequest {}
 

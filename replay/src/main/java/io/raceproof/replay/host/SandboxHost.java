@@ -10,6 +10,7 @@ import io.raceproof.protocol.json.Json;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.ReaderSource;
 import io.raceproof.replay.minimize.MinimizingProver;
+import io.raceproof.replay.proof.DismissalStore;
 import io.raceproof.replay.proof.ProvenCauses;
 import io.raceproof.replay.proof.Prover;
 import io.raceproof.replay.redact.OutputRedactor;
@@ -63,6 +64,7 @@ public final class SandboxHost {
   private final ImageLocks imageLocks;
   private final BuildSelector builds;
   private final ReaderSource workerReaders;
+  private final DismissalStore dismissals;
 
   /** Null without isolation, where the host sees the current files. */
   private final @Nullable BuildInstaller installer;
@@ -87,6 +89,11 @@ public final class SandboxHost {
                 Path.of(settings.scratchDirectory()), catalog, builds::listClassPaths));
     testbed = new LocalTestbed(settings.withCatalog(catalog), stores, workerReaders, builds);
     stores.setRouteListener(testbed.getRouter()::addRoute);
+    dismissals = worker.openDismissals(this::hasLostProcess);
+  }
+
+  private boolean hasLostProcess() {
+    return testbed.getProcessPool().hasKilledProcess() || stores.hasExitedServer();
   }
 
   public static void main(String[] arguments) throws IOException, InterruptedException {
@@ -118,7 +125,7 @@ public final class SandboxHost {
       host.builds.beginJob(RecordedBuilds.listBuilds(request));
       HostReply reply = host.serveRequest(request);
       host.imageLocks.retainImages(host.testbed.getProcessPool().listRunningImages());
-      if (host.testbed.getProcessPool().hasKilledProcess() || host.stores.hasExitedServer()) {
+      if (host.hasLostProcess()) {
         // Any verdict may be the kill's effect, so the worker must see the whole sandbox as killed.
         System.exit(ProcessTrees.SIGKILL_STATUS);
       }
@@ -158,7 +165,8 @@ public final class SandboxHost {
                               stores,
                               prove.declarations(),
                               prove.provenCauses(),
-                              source)));
+                              source,
+                              dismissals)));
       return createReply(replayCandidate(prove.candidate(), prover::proveCandidate), null);
     }
     if (request instanceof HostRequest.RerunBundle rerun) {
@@ -167,7 +175,13 @@ public final class SandboxHost {
           replayCandidate(
               bundle.candidate(),
               (candidate, readers) ->
-                  new Prover(testbed, stores, rerun.declarations(), ProvenCauses.NONE, readers)
+                  new Prover(
+                          testbed,
+                          stores,
+                          rerun.declarations(),
+                          ProvenCauses.NONE,
+                          readers,
+                          DismissalStore.NONE)
                       .rerunBundle(bundle.withCandidate(candidate))),
           null);
     }

@@ -6,6 +6,7 @@ import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.image.ImageRequest;
 import io.raceproof.protocol.image.UnpackedImage;
 import io.raceproof.protocol.witness.ReaderSource;
+import io.raceproof.replay.proof.DismissalStore;
 import io.raceproof.sandbox.build.ImageSource;
 import io.raceproof.sandbox.redeploy.BuildInstaller;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
+import java.util.function.BooleanSupplier;
 
 /** Asks the worker for what a job needs. Any thread may call it while a job runs. */
 record WorkerQueries(JsonPipe pipe, BlockingQueue<HostRequest> requests)
@@ -42,12 +44,41 @@ record WorkerQueries(JsonPipe pipe, BlockingQueue<HostRequest> requests)
     return Base64.getDecoder().decode(reply.base64());
   }
 
-  private synchronized HostRequest sendQuery(HostMessage query) {
+  /**
+   * Returns the worker's store.
+   *
+   * @param isDamaged whether a process was killed during the job, which any verdict may reflect
+   */
+  DismissalStore openDismissals(BooleanSupplier isDamaged) {
+    return new DismissalStore() {
+      @Override
+      public Optional<Dismissal> findDismissal(long planHash) {
+        var reply =
+            (HostRequest.SupplyDismissal) sendQuery(new HostMessage.DismissalQuery(planHash));
+        return Optional.ofNullable(reply.dismissal());
+      }
+
+      @Override
+      public void addDismissal(long planHash, Dismissal dismissal) {
+        if (!isDamaged.getAsBoolean()) {
+          sendMessage(new HostMessage.NewDismissal(planHash, dismissal));
+        }
+      }
+    };
+  }
+
+  private synchronized void sendMessage(HostMessage message) {
     try {
-      pipe.writeMessage(query);
-      return requests.take();
+      pipe.writeMessage(message);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  private synchronized HostRequest sendQuery(HostMessage query) {
+    sendMessage(query);
+    try {
+      return requests.take();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new IllegalStateException("interrupted while waiting for the worker", e);

@@ -6,26 +6,32 @@ import io.raceproof.protocol.finding.Diagnosis;
 import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.replay.minimize.Vocabulary.Group;
+import io.raceproof.replay.proof.PathComparison;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Finds by experiment which recorded words a proof needs. A trial replaces some groups of words by
- * tokens under a random key that is never stored. It succeeds if the proof's schedule takes the
- * same path, or else if the whole proof finds the same harm. After a failure, each half of the
- * groups is tried. The proof is then repeated once on the result, and if that fails, the search
- * starts again with whole proofs only. So the returned proof always ran on the returned input. A
- * failed trial never changes the verdict. See journal/minimization.md. An instance is used once.
+ * tokens under a random key that is never stored. After a failure, each half of the groups is
+ * tried.
+ *
+ * <p>In a first bisection, a trial is one run of the proof's schedule, which must take the same
+ * path. The proof is then repeated on the result. Where that fails or may keep too much, a second
+ * bisection repeats the whole proof in each trial. So the returned proof always ran on the returned
+ * input. A failed trial never changes the verdict. See journal/minimization.md. An instance is used
+ * once.
  */
 public final class Minimizer {
   private static final Logger LOGGER = LoggerFactory.getLogger(Minimizer.class);
@@ -37,16 +43,10 @@ public final class Minimizer {
   private final Vocabulary vocabulary;
   private final Tokenizer tokenizer;
 
-  /** The words that are replaced in {@code input}, on which {@code proof} ran. */
-  private Set<String> provenWords = Set.of();
-
   private ProofInput input;
   private Proof proof;
-
-  /** The words of the last successful trial. */
   private Set<String> replacedWords = Set.of();
-
-  private boolean acceptsEqualPaths = true;
+  private boolean hasIncomparablePath;
   private int trialCount;
 
   /** {@code prover} repeats {@code proof} on a variant of {@code input}. */
@@ -64,42 +64,64 @@ public final class Minimizer {
 
   public Verdict.Reproduced minimizeProof() {
     Instant start = clock.instant();
-    bisectGroups();
-    if (!replacedWords.equals(provenWords)
-        && !proveVariant(
-            replacedWords, createVariant(replacedWords), /* searchesRepairs= */ false)) {
-      acceptsEqualPaths = false;
-      replacedWords = provenWords;
-      bisectGroups();
+    bisectGroups(this::takesSamePath);
+    if (!replacedWords.isEmpty() && !proveVariant(replacedWords, /* searchesRepairs= */ false)) {
+      replacedWords = Set.of();
     }
-    List<String> originals = vocabulary.listOriginals(provenWords);
+    int pathTrialCount = trialCount;
+    trialCount = 0;
+    // A proof may hold on another path too.
+    if (replacedWords.isEmpty()
+        || hasIncomparablePath
+        || listKeptGroups().stream().anyMatch(group -> group.rank() == Rank.TEXT)) {
+      bisectGroups(words -> proveVariant(words, /* searchesRepairs= */ true));
+    }
+    List<String> originals = vocabulary.listOriginals(replacedWords);
     LOGGER.debug(
-        "replaced {} words and kept {} in {} trials and {} ms{}",
-        provenWords.size(),
+        "replaced {} words and kept {} in {} trials by path, {} by proof and {} ms",
+        replacedWords.size(),
         originals.size(),
+        pathTrialCount,
         trialCount,
-        Duration.between(start, clock.instant()).toMillis(),
-        acceptsEqualPaths ? "" : ", with whole proofs");
+        Duration.between(start, clock.instant()).toMillis());
     return new Verdict.Reproduced(
         proof.withFetchedEvidence(List.of(), input.readers()),
         input.candidate().withKeptOriginals(originals));
   }
 
-  private void bisectGroups() {
+  /** {@code trial} tests a set of words, which includes those that are replaced already. */
+  private void bisectGroups(Predicate<Set<String>> trial) {
     Instant start = clock.instant();
-    trialCount = 0;
-    List<Group> groups = vocabulary.listGroups();
+    List<Group> groups = listKeptGroups();
     Deque<List<Group>> pending = new ArrayDeque<>();
     for (Set<Rank> ranks :
         List.of(Set.of(Rank.TEXT, Rank.WORD), Set.of(Rank.SYMBOL), Set.of(Rank.OUTPUT))) {
       pending.add(groups.stream().filter(group -> ranks.contains(group.rank())).toList());
       while (!pending.isEmpty()) {
         List<Group> subset = pending.remove();
-        if (!subset.isEmpty() && hasBudget(subset.get(0).rank(), start) && !tryReplacing(subset)) {
+        if (!subset.isEmpty()
+            && hasBudget(subset.get(0).rank(), start)
+            && !tryReplacing(subset, trial)
+            // Replayed code produces these words again, so they are not worth a bisection.
+            && !ranks.contains(Rank.OUTPUT)) {
           pending.addAll(splitGroups(subset));
         }
       }
     }
+  }
+
+  /** Omits each word whose token equals another word, since that would merge two values. */
+  private List<Group> listKeptGroups() {
+    List<Group> groups = new ArrayList<>();
+    for (Group group : vocabulary.listGroups()) {
+      Set<String> words = new HashSet<>(group.words());
+      words.removeAll(replacedWords);
+      words.removeIf(word -> vocabulary.containsWord(Substitution.createToken(tokenizer, word)));
+      if (!words.isEmpty()) {
+        groups.add(new Group(group.rank(), words));
+      }
+    }
+    return groups;
   }
 
   /** However slow trials are, free text gets one with the plain words and one without them. */
@@ -122,35 +144,30 @@ public final class Minimizer {
         : List.of(parts.subList(0, middle), parts.subList(middle, parts.size()));
   }
 
-  private boolean tryReplacing(List<Group> groups) {
+  private boolean tryReplacing(List<Group> groups, Predicate<Set<String>> trial) {
     Set<String> words = new HashSet<>(replacedWords);
-    groups.stream()
-        .flatMap(group -> group.words().stream())
-        // A token that equals another word would merge two values.
-        .filter(word -> !vocabulary.containsWord(Substitution.createToken(tokenizer, word)))
-        .forEach(words::add);
-    if (words.size() == replacedWords.size()) {
-      return true;
-    }
+    groups.forEach(group -> words.addAll(group.words()));
     trialCount++;
-    ProofInput variant = createVariant(words);
-    if ((acceptsEqualPaths && prover.repeatsPath(variant))
-        || proveVariant(words, variant, /* searchesRepairs= */ true)) {
-      replacedWords = words;
-      return true;
+    if (!trial.test(words)) {
+      return false;
     }
-    return false;
+    replacedWords = words;
+    return true;
   }
 
-  private ProofInput createVariant(Set<String> words) {
-    return new Substitution(tokenizer, words).applyTo(original);
+  private boolean takesSamePath(Set<String> words) {
+    PathComparison comparison =
+        prover.comparePath(new Substitution(tokenizer, words).applyTo(original));
+    hasIncomparablePath |= comparison == PathComparison.INCOMPARABLE;
+    return comparison == PathComparison.EQUAL;
   }
 
-  private boolean proveVariant(Set<String> words, ProofInput variant, boolean searchesRepairs) {
+  /** If the variant without {@code words} has the same finding, it replaces the input and proof. */
+  private boolean proveVariant(Set<String> words, boolean searchesRepairs) {
+    ProofInput variant = new Substitution(tokenizer, words).applyTo(original);
     Verdict verdict = prover.proveVariant(variant, searchesRepairs);
     if (verdict instanceof Verdict.Reproduced confirmed
         && describeFinding(confirmed.proof()).equals(describeFinding(proof))) {
-      provenWords = words;
       input = variant;
       proof = confirmed.proof();
       return true;

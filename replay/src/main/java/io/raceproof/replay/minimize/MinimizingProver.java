@@ -7,8 +7,10 @@ import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.ReaderExamples;
 import io.raceproof.protocol.witness.ReaderSource;
+import io.raceproof.replay.proof.PathComparison;
 import io.raceproof.replay.proof.ProvenCauses;
 import io.raceproof.replay.proof.Prover;
+import io.raceproof.replay.proof.VariantRunner;
 import io.raceproof.replay.redact.TokenAliases;
 import java.time.InstantSource;
 import java.util.LinkedHashSet;
@@ -50,27 +52,27 @@ public final class MinimizingProver {
         ? new Minimizer(
                 new ProofInput(candidate, List.copyOf(answers)),
                 confirmed.proof(),
-                new SandboxVariants(prover, confirmed.proof()),
+                new SandboxVariants(prover.createVariantRunner(), confirmed.proof()),
                 InstantSource.system())
             .minimizeProof()
         : verdict;
   }
 
   /** A store may reject a token with any exception, as for a column of an enum type. */
-  private record SandboxVariants(Prover prover, Proof proof) implements VariantProver {
+  private record SandboxVariants(VariantRunner runner, Proof proof) implements VariantProver {
     @Override
-    public boolean repeatsPath(ProofInput variant) {
+    public PathComparison comparePath(ProofInput variant) {
       try {
-        return prover.repeatsPath(variant.candidate(), proof);
+        return runner.comparePath(variant.candidate(), proof);
       } catch (RuntimeException failure) {
-        return false;
+        return PathComparison.DIFFERENT;
       }
     }
 
     @Override
     public Verdict proveVariant(ProofInput variant, boolean searchesRepairs) {
       try {
-        return prover.proveVariant(
+        return runner.proveVariant(
             variant.candidate(),
             ReaderExamples.toSource(variant.readers()),
             searchesRepairs ? List.of() : proof.diagnosis().resources());

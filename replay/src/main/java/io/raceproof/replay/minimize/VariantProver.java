@@ -1,11 +1,12 @@
 package io.raceproof.replay.minimize;
 
 import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.replay.proof.PathComparison;
 
 /** Tests one proof on variants of its input, from the cheapest test to the strictest. */
 public interface VariantProver {
-  /** Whether one run of the proof's schedule takes the same path on {@code variant}. */
-  boolean repeatsPath(ProofInput variant);
+  /** Runs the proof's schedule once on {@code variant}. */
+  PathComparison comparePath(ProofInput variant);
 
   /**
    * Repeats the proof on {@code variant}.

@@ -16,6 +16,10 @@ public final class ArgumentNoise {
     return namesByRoute.containsKey(Events.describeRoute(call));
   }
 
+  void addAll(ArgumentNoise other) {
+    namesByRoute.putAll(other.namesByRoute);
+  }
+
   /** Returns names as in {@link HttpFields}. */
   public Set<String> getNoisyNames(Event call) {
     return namesByRoute.getOrDefault(Events.describeRoute(call), Set.of());

@@ -101,6 +101,14 @@ public final class LiveSet {
     return set;
   }
 
+  /** Makes live what {@code other} runs. Its recording must differ from this one's only in data. */
+  void addAll(LiveSet other) {
+    entryIds.addAll(other.entryIds);
+    origins.addAll(other.origins);
+    routes.addAll(other.routes);
+    unrecordedEntries.putAll(other.unrecordedEntries);
+  }
+
   public Scope getScope() {
     return scope;
   }
@@ -132,6 +140,11 @@ public final class LiveSet {
       anchors.addAll(sharedKeys.listCoupledEvents());
     }
     return anchors;
+  }
+
+  /** Returns a copy of the routes whose calls go to real processes. */
+  public Set<String> getRoutes() {
+    return Set.copyOf(routes);
   }
 
   public Set<Origin> getOrigins() {

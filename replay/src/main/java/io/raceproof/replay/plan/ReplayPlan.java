@@ -133,6 +133,15 @@ public record ReplayPlan(
     return plan;
   }
 
+  /**
+   * Adopts the live callees and noisy arguments that the runs of {@code explored} have found. That
+   * plan must differ from this one only in its data.
+   */
+  public void adoptGrowth(ReplayPlan explored) {
+    liveSet.addAll(explored.liveSet);
+    argumentNoise.addAll(explored.argumentNoise);
+  }
+
   /** Whether the search can leave the order of the accesses to {@code resource} to chance. */
   public boolean ignoresOrderOf(Resource resource) {
     return (liveSet.getScope() == Scope.SINGLE_KEY || liveSet.getInertKeys().contains(resource))

@@ -15,16 +15,10 @@ import io.raceproof.replay.plan.OutsideOrder;
 import io.raceproof.replay.plan.Planner;
 import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.plan.Scope;
-import io.raceproof.replay.schedule.LiveSetGrewException;
-import io.raceproof.replay.schedule.RunContext;
-import io.raceproof.replay.schedule.RunResult;
-import io.raceproof.replay.schedule.Schedule;
 import io.raceproof.replay.schedule.SliceEscapedException;
 import io.raceproof.replay.slice.SliceSearch;
 import io.raceproof.sandbox.testbed.Testbed;
 import io.raceproof.stores.api.StoreSet;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -64,11 +58,11 @@ public final class Prover {
   private final Declarations declarations;
   private final ProvenCauses provenCauses;
 
-  private final ReaderSource readers;
+  private final SearchMemo readers;
 
-  private ProcessReuse lastReuse = ProcessReuse.WARM;
-  private @Nullable Schedule lastHarmfulSchedule;
-  private CheckedCounter.@Nullable Limit lastLimit;
+  private final PlanExplorer explorer;
+
+  private @Nullable ReproducedRace lastRace;
 
   /** Derives the last explored plan for a variant of its candidate. */
   private Function<Planner, ReplayPlan> lastPlanSelector = Prover::selectPair;
@@ -78,65 +72,24 @@ public final class Prover {
       StoreSet stores,
       Declarations declarations,
       ProvenCauses provenCauses,
-      ReaderSource readers) {
-    this.readers = readers;
+      ReaderSource readers,
+      DismissalStore dismissals) {
+    this.readers = new SearchMemo(dismissals, readers);
     this.provenCauses = provenCauses;
     this.testbed = testbed;
     this.stores = stores;
     this.declarations = declarations;
+    explorer = new PlanExplorer(testbed, stores, race -> lastRace = race);
   }
 
-  /**
-   * Repeats the last proof on {@code variant}, a copy of its candidate with other data. It explores
-   * only the proof's plan, starts with its schedule and reuses its processes.
-   *
-   * @param unrepairedKeys the keys for which no repair is searched
-   */
-  public Verdict proveVariant(
-      Candidate variant, ReaderSource variantReaders, List<String> unrepairedKeys) {
-    return explorePlan(
-        planVariant(variant),
-        new Exploration.Options(
-            variantReaders,
-            new Exploration.Goal(null, /* explainsAnomaly= */ false, lastLimit),
-            provenCauses,
-            lastReuse,
-            new Exploration.Variant(Objects.requireNonNull(lastHarmfulSchedule), unrepairedKeys)));
-  }
-
-  /**
-   * Whether the schedule of {@code proof}, the last one, takes the same path on {@code variant}.
-   */
-  public boolean repeatsPath(Candidate variant, Proof proof) {
-    ReplayPlan plan = planVariant(variant);
-    while (true) {
-      try {
-        RunContext context = RunContext.start(testbed, stores, plan, /* recordedBuild= */ true);
-        RunResult result =
-            new Runner(startFromLimit(context, lastLimit), lastReuse)
-                .execute(Objects.requireNonNull(lastHarmfulSchedule));
-        return result.doubt() == null
-            && RunPaths.areEqual(
-                result.run(), Objects.requireNonNull(proof.certificate()).suspect());
-      } catch (LiveSetGrewException e) {
-        // The next run has the added processes.
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-    }
-  }
-
-  private ReplayPlan planVariant(Candidate variant) {
-    return lastPlanSelector.apply(new Planner(variant, declarations, testbed::canStartService));
-  }
-
-  private static RunContext startFromLimit(
-      RunContext context, CheckedCounter.@Nullable Limit limit) {
-    return limit == null
-        ? context
-        : CheckedCounter.find(context.plan())
-            .map(counter -> counter.startFrom(context, limit.value()))
-            .orElse(context);
+  /** Returns the runner for variants of the candidate that was last reproduced. */
+  public VariantRunner createVariantRunner() {
+    Function<Planner, ReplayPlan> selector = lastPlanSelector;
+    return new VariantRunner(
+        Objects.requireNonNull(lastRace),
+        provenCauses,
+        variant -> selector.apply(new Planner(variant, declarations, testbed::canStartService)),
+        explorer);
   }
 
   public Verdict proveCandidate(Candidate candidate) {
@@ -271,18 +224,15 @@ public final class Prover {
   }
 
   /**
-   * Returns an action that makes {@link #proveVariant} repeat the plan that is the last one now.
+   * Returns an action that makes {@link #createVariantRunner} use the plan that is the last one
+   * now.
    */
   private Runnable saveLastPlan() {
     Function<Planner, ReplayPlan> selector = lastPlanSelector;
-    ProcessReuse reuse = lastReuse;
-    Schedule schedule = lastHarmfulSchedule;
-    CheckedCounter.Limit limit = lastLimit;
+    ReproducedRace race = lastRace;
     return () -> {
       lastPlanSelector = selector;
-      lastReuse = reuse;
-      lastHarmfulSchedule = schedule;
-      lastLimit = limit;
+      lastRace = race;
     };
   }
 
@@ -291,6 +241,15 @@ public final class Prover {
   }
 
   private Verdict provePlan(Candidate candidate, ReplayPlan plan, @Nullable Proof rerunProof) {
+    return rerunProof != null
+        ? searchPlan(candidate, plan, rerunProof)
+        : readers.obtainVerdict(
+            plan,
+            candidate.witness().anomaly() != Anomaly.NONE && plan.actors().size() == 2,
+            () -> searchPlan(candidate, plan, null));
+  }
+
+  private Verdict searchPlan(Candidate candidate, ReplayPlan plan, @Nullable Proof rerunProof) {
     boolean pair = plan.actors().size() == 2;
     boolean anomalous = rerunProof == null && candidate.witness().anomaly() != Anomaly.NONE;
     Exploration.Options options =
@@ -329,7 +288,7 @@ public final class Prover {
                     // An anomaly is often a harm, whose proof would wait for a second start.
                     testbed.preferFreshProcesses(slice.liveSet().getOrigins());
                   }
-                  return explorePlan(slice, options);
+                  return explorer.explorePlan(slice, options);
                 })
             .findVerdict(
                 !options.recordedBuild()
@@ -358,7 +317,7 @@ public final class Prover {
 
   private boolean isCleared(ReplayPlan plan, Exploration.Options options) {
     try {
-      return explorePlan(plan, options).dismissesWitness();
+      return explorer.explorePlan(plan, options).dismissesWitness();
     } catch (SliceEscapedException harm) {
       return false;
     }
@@ -380,49 +339,5 @@ public final class Prover {
     return order.rulesOutHarm()
         && !InvariantEvaluator.constrainsWriteOrder(
             plan.declarations(), plan.eventsByActor().get(0));
-  }
-
-  private Verdict explorePlan(ReplayPlan plan, Exploration.Options options) {
-    try {
-      lastReuse = options.reuse();
-      RunContext context = RunContext.start(testbed, stores, plan, options.recordedBuild());
-      if (options.recordedBuild()) {
-        context.checkBuilds();
-      }
-      CheckedCounter.Limit limit = options.goal().limit();
-      RunContext start = startFromLimit(context, limit);
-      OutsideOrder order = options.goal().outsideOrder();
-      start = order == null ? start : start.withOutsideOrder(order);
-      if (!options.recordedBuild()) {
-        return new SampledRerun(start, options).explore();
-      }
-      Exploration exploration = new Exploration(start, options);
-      Verdict verdict = exploration.explore();
-      if (verdict instanceof Verdict.Reproduced && order == null) {
-        lastHarmfulSchedule = exploration.getHarmfulSchedule();
-        lastLimit = limit;
-      }
-      return verdict.dismissesWitness()
-              && options.isFirstSearch()
-              && plan.liveSet().getScope() != Scope.RECORDED_ORDER
-          ? new ThresholdSearch(
-                  context,
-                  options,
-                  exploration.getHistory(),
-                  recorded -> explorePlan(plan, options.withLimit(recorded)))
-              .findVerdict()
-              .orElse(verdict)
-          : verdict;
-    } catch (LiveSetGrewException e) {
-      return explorePlan(plan, options);
-    } catch (StateLeakException e) {
-      return options.variant() == null
-          ? explorePlan(plan, options.withoutReuse())
-          : new Verdict.Inconclusive("The variant diverges from its recording", "");
-    } catch (SandboxException e) {
-      return e.toVerdict();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

@@ -64,22 +64,30 @@ final class Reproduction {
         || options.provenCauses().isReported(repeated)) {
       return Optional.of(repeated).filter(condition);
     }
+    boolean needsRestart = needsRestart(judge, first);
+    if (needsRestart && options.reuse() == ProcessReuse.WARM) {
+      context.testbed().prepareFreshProcesses();
+    }
     references.checkAllRepeatable();
     if (options.recordedBuild()) {
       fidelity.checkHarm(first.result().run());
     }
     checkClocks(judge, first);
 
-    // A new report needs one reproduction on processes that no earlier run can have changed.
-    boolean needsRestart =
-        options.recordedBuild()
-            && !options.provenCauses().containsAll(diagnosis, context.plan().liveSet().getOrigins())
-            && (coldRun == null
-                || coldRun.doubt() != null
-                || !judge.hasSameOutcome(first, estimateProductionSchedule(), coldRun));
     return Optional.of(
         runner.executeForReport(
             schedule, needsRestart, run -> buildProof(judge, first, diagnosis, run)));
+  }
+
+  /** A new report needs one reproduction on processes that no earlier run can have changed. */
+  private boolean needsRestart(TrialJudge judge, TrialJudge.JudgedRun first) {
+    return options.recordedBuild()
+        && !options
+            .provenCauses()
+            .containsAll(first.getAnomaly().diagnosis(), context.plan().liveSet().getOrigins())
+        && (coldRun == null
+            || coldRun.doubt() != null
+            || !judge.hasSameOutcome(first, estimateProductionSchedule(), coldRun));
   }
 
   /**

@@ -118,25 +118,29 @@ final class HostProcess implements AutoCloseable {
     }
   }
 
-  HostReply sendRequest(HostRequest request, ReaderSource readers) throws IOException {
+  HostReply sendRequest(HostRequest request, JobSources sources) throws IOException {
     if (archives == null) {
-      return exchangeMessages(request, readers);
+      return exchangeMessages(request, sources);
     }
     Map<String, ClassArchive> currentArchives = archives.getArchivesByService();
     if (!currentArchives.equals(sentArchives)) {
-      exchangeMessages(new HostRequest.SetArchives(currentArchives), readers);
+      exchangeMessages(new HostRequest.SetArchives(currentArchives), sources);
       sentArchives = currentArchives;
     }
-    HostReply reply = exchangeMessages(request, readers);
+    HostReply reply = exchangeMessages(request, sources);
     reply.classLists().forEach(archives::addClassList);
     return reply;
   }
 
-  private HostReply exchangeMessages(HostRequest request, ReaderSource readers) throws IOException {
+  private HostReply exchangeMessages(HostRequest request, JobSources sources) throws IOException {
     pipe.writeMessage(request);
     HostMessage message = pipe.readMessage(HostMessage.class);
     while (!(message instanceof HostReply reply)) {
-      pipe.writeMessage(answerQuery(message, readers));
+      if (!(message instanceof HostMessage.NewDismissal added)) {
+        pipe.writeMessage(answerQuery(message, sources));
+      } else if (registryFailure == null) {
+        sources.dismissals().addDismissal(added.planHash(), added.dismissal());
+      }
       message = pipe.readMessage(HostMessage.class);
     }
     warmServices = reply.warmServices();
@@ -145,9 +149,13 @@ final class HostProcess implements AutoCloseable {
     return reply;
   }
 
-  private HostRequest answerQuery(HostMessage query, ReaderSource readers) throws IOException {
+  private HostRequest answerQuery(HostMessage query, JobSources sources) throws IOException {
     if (query instanceof HostMessage.ChunkQuery chunk) {
       return readChunk(chunk);
+    }
+    if (query instanceof HostMessage.DismissalQuery plan) {
+      return new HostRequest.SupplyDismissal(
+          sources.dismissals().findDismissal(plan.planHash()).orElse(null));
     }
     if (query instanceof HostMessage.ImageQuery imageQuery) {
       HostRequest.SupplyImage answer = images.answerQuery(imageQuery.image());
@@ -159,7 +167,7 @@ final class HostProcess implements AutoCloseable {
     }
     try {
       return new HostRequest.SupplyReaders(
-          readers.findReaders(((HostMessage.ReaderQuery) query).keys()), null);
+          sources.readers().findReaders(((HostMessage.ReaderQuery) query).keys()), null);
     } catch (SandboxException e) {
       return new HostRequest.SupplyReaders(List.of(), e.toVerdict());
     }
@@ -220,7 +228,7 @@ final class HostProcess implements AutoCloseable {
       HostRequest.ReplaceBuilds request =
           builds.planReplacement(catalog, changedServices, mounts::showsPath);
       offeredPaths = request.manifest().files().keySet();
-      Verdict refusal = exchangeMessages(request, ReaderSource.NONE).verdict();
+      Verdict refusal = exchangeMessages(request, JobSources.of(ReaderSource.NONE)).verdict();
       LOGGER.debug(
           "new builds of {} in a running sandbox: {}",
           changedServices,

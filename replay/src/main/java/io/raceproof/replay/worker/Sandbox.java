@@ -63,18 +63,19 @@ public final class Sandbox implements AutoCloseable {
    * Replays {@code candidate} without readers. A failure of the sandbox is an inconclusive verdict.
    */
   public Verdict proveCandidate(Candidate candidate, Configuration configuration) {
-    return proveCandidate(candidate, configuration, ProvenCauses.NONE, ReaderSource.NONE);
+    return proveCandidate(
+        candidate, configuration, ProvenCauses.NONE, JobSources.of(ReaderSource.NONE));
   }
 
   Verdict proveCandidate(
       Candidate candidate,
       Configuration configuration,
       ProvenCauses provenCauses,
-      ReaderSource readers) {
+      JobSources sources) {
     return requestVerdict(
         new HostRequest.ProveCandidate(candidate, configuration.declarations(), provenCauses),
         configuration,
-        readers);
+        sources);
   }
 
   /** Runs the schedule of {@code bundle} on the builds that the catalog names. */
@@ -103,7 +104,7 @@ public final class Sandbox implements AutoCloseable {
             requestVerdict(
                 new HostRequest.RerunBundle(bundle, applied, recordedServices),
                 configuration,
-                readers);
+                JobSources.of(readers));
     return bundle.proof().certificate() == null
         ? UncertifiedRerun.decideVerdict(bundle.proof().diagnosis(), declarations, rerun)
         : rerun.apply(declarations);
@@ -120,7 +121,9 @@ public final class Sandbox implements AutoCloseable {
       String service, Configuration configuration, ReaderSource startupCalls) {
     try {
       return Objects.requireNonNull(
-          sendRequest(new HostRequest.CheckService(service), configuration, startupCalls).check());
+          sendRequest(
+                  new HostRequest.CheckService(service), configuration, JobSources.of(startupCalls))
+              .check());
     } catch (SandboxException e) {
       return ServiceCheck.ofFailure(service, e);
     }
@@ -173,16 +176,16 @@ public final class Sandbox implements AutoCloseable {
   }
 
   private Verdict requestVerdict(
-      HostRequest request, Configuration configuration, ReaderSource readers) {
+      HostRequest request, Configuration configuration, JobSources sources) {
     try {
-      return Objects.requireNonNull(sendRequest(request, configuration, readers).verdict());
+      return Objects.requireNonNull(sendRequest(request, configuration, sources).verdict());
     } catch (SandboxException e) {
       return e.toVerdict();
     }
   }
 
   private HostReply sendRequest(
-      HostRequest request, Configuration configuration, ReaderSource readers) {
+      HostRequest request, Configuration configuration, JobSources sources) {
     lastRequestKilled = false;
     new WorkerImages(options.images(), configuration.services()).pullImages(request);
     HostProcess current = ensureHost(configuration, request.listServices());
@@ -190,7 +193,7 @@ public final class Sandbox implements AutoCloseable {
     long startNanos = System.nanoTime();
     Future<?> killTask = current.killAfter(options.jobTimeout());
     try {
-      return current.sendRequest(request, readers);
+      return current.sendRequest(request, sources);
     } catch (IOException | FormatException e) {
       boolean timedOut = System.nanoTime() - startNanos >= timeoutNanos;
       lastRequestKilled = !timedOut && current.wasKilled();

@@ -11,6 +11,7 @@ import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.Candidate;
+import io.raceproof.protocol.witness.Witness;
 import io.raceproof.replay.host.RecordedBuilds;
 import io.raceproof.replay.proof.ProvenCauses;
 import io.raceproof.sandbox.archive.ArchiveCache;
@@ -68,6 +69,8 @@ public final class SandboxWorker implements AutoCloseable {
   private final Isolation isolation;
   private final ArchiveCache archives;
   private final BuildFingerprints builds = new BuildFingerprints();
+  private final DismissalCache dismissals = new DismissalCache();
+  private final ConflictQueues<LeasedJob> conflicts = new ConflictQueues<>();
   private final SandboxOptions options;
 
   /** The open sandboxes. A preemption removes and closes one, and its job adds a new one. */
@@ -79,7 +82,10 @@ public final class SandboxWorker implements AutoCloseable {
   /** The id of each busy slot's job. Guards a slot's changes from busy to idle or preempted. */
   private final Map<Sandbox, Long> leasedJobIds = new ConcurrentHashMap<>();
 
-  /** The jobs whose verdicts wait for {@link SchemaChanges}. They hold a lease, but no slot. */
+  /**
+   * The jobs that hold a lease but no slot, as they wait for {@link ConflictQueues their turn} or
+   * for {@link SchemaChanges}.
+   */
   private final Set<Long> waitingJobIds = ConcurrentHashMap.newKeySet();
 
   /** The slots that take no job until their hosts start again. */
@@ -90,6 +96,8 @@ public final class SandboxWorker implements AutoCloseable {
       new AtomicReference<>(ProvenCauses.NONE);
   private final ExecutorService threads =
       Executors.newCachedThreadPool(task -> new Thread(task, "sandbox-worker"));
+
+  private record LeasedJob(ReplayJob job, Candidate candidate) {}
 
   /** A snapshot of the worker's load. */
   public record Status(
@@ -114,9 +122,7 @@ public final class SandboxWorker implements AutoCloseable {
     archives =
         new ArchiveCache(dataDirectory.toAbsolutePath().resolve("class-archives"), isolation);
     this.options = options;
-    Stream.generate(() -> new Sandbox(options, archives, builds))
-        .limit(options.slotCount())
-        .forEach(slots::add);
+    Stream.generate(this::createSlot).limit(options.slotCount()).forEach(slots::add);
     idleSlots = new LinkedBlockingDeque<>(slots);
   }
 
@@ -165,10 +171,13 @@ public final class SandboxWorker implements AutoCloseable {
         LOGGER.warn("cannot decode the candidate of job {}: {}", job.jobId(), e.getMessage());
         continue;
       }
-      Sandbox slot = selectSlot(candidate);
-      idleSlots.remove(slot);
-      leasedJobIds.put(slot, job.jobId());
-      startTask(() -> runJob(job, candidate, slot));
+      LeasedJob leased = new LeasedJob(job, candidate);
+      waitingJobIds.add(job.jobId());
+      if (conflicts.admitJob(candidate.witness(), leased)) {
+        Sandbox slot = selectSlot(candidate);
+        idleSlots.remove(slot);
+        startJob(leased, slot);
+      }
     }
   }
 
@@ -197,8 +206,9 @@ public final class SandboxWorker implements AutoCloseable {
             slot -> slot.getWarmServices().stream().filter(services::contains).count()));
   }
 
-  private void runJob(ReplayJob job, Candidate candidate, Sandbox slot)
-      throws InterruptedException {
+  private void runJob(LeasedJob leased, Sandbox slot) throws InterruptedException {
+    ReplayJob job = leased.job;
+    Candidate candidate = leased.candidate;
     boolean slotReleased = false;
     try {
       long settings = settingsFingerprint.getAsLong();
@@ -218,7 +228,8 @@ public final class SandboxWorker implements AutoCloseable {
                                   configuration.get(),
                                   Objects.requireNonNull(provenCauses.get())
                                       .withReportedProofs(job.reportedProofs()),
-                                  readers)),
+                                  new JobSources(
+                                      readers, dismissals.selectCatalog(settings, fingerprints)))),
                       configuration.get().declarations())
                   .proveCandidate(candidate)
               : slot.rerunBundle(
@@ -235,7 +246,6 @@ public final class SandboxWorker implements AutoCloseable {
       if (slot.hasStartFailed()) {
         LOGGER.warn(
             "job {} will be repeated, because its sandbox did not start: {}", job.jobId(), verdict);
-        awaitHostStart(slot);
         return;
       }
       if (slot.wasLastRequestKilled()) {
@@ -259,7 +269,7 @@ public final class SandboxWorker implements AutoCloseable {
       if (!delay.isZero() || changes.hasMissingRead()) {
         waitingJobIds.add(job.jobId());
         slotReleased = true;
-        releaseSlot(slot);
+        releaseSlot(slot, leased);
         Thread.sleep(delay.toMillis());
         changes.awaitReads(Thread::sleep);
       }
@@ -273,16 +283,13 @@ public final class SandboxWorker implements AutoCloseable {
       if (slotReleased) {
         waitingJobIds.remove(job.jobId());
       } else {
-        releaseSlot(slot);
+        releaseSlot(slot, leased);
       }
     }
   }
 
-  /** Lets the lease of the job in {@code slot} expire, and keeps the slot busy until it works. */
+  /** Keeps {@code slot} from taking jobs until its host starts. */
   private void awaitHostStart(Sandbox slot) throws InterruptedException {
-    synchronized (leasedJobIds) {
-      leasedJobIds.remove(slot);
-    }
     failedSlots.add(slot);
     try {
       while (slot.hasStartFailed()) {
@@ -295,6 +302,7 @@ public final class SandboxWorker implements AutoCloseable {
       }
     } finally {
       failedSlots.remove(slot);
+      idleSlots.addFirst(slot);
     }
   }
 
@@ -315,13 +323,40 @@ public final class SandboxWorker implements AutoCloseable {
     }
   }
 
-  private void releaseSlot(Sandbox slot) {
+  /** Gives {@code slot} to the next job of the conflict of {@code finished}, or makes it idle. */
+  private void releaseSlot(Sandbox slot, LeasedJob finished) {
+    Witness witness = finished.candidate.witness();
+    boolean usable;
     synchronized (leasedJobIds) {
       leasedJobIds.remove(slot);
-      Sandbox idle = slots.contains(slot) ? slot : new Sandbox(options, archives, builds);
-      slots.add(idle);
-      idleSlots.addFirst(idle);
+      usable = slots.contains(slot) && !slot.hasStartFailed();
     }
+    if (usable) {
+      conflicts
+          .finishJob(witness)
+          .ifPresentOrElse(next -> startJob(next, slot), () -> idleSlots.addFirst(slot));
+      return;
+    }
+    // A preemption frees the slot for other work, so the leases of the waiting jobs must expire
+    // too.
+    conflicts.abandonJobs(witness).forEach(waiting -> waitingJobIds.remove(waiting.job.jobId()));
+    if (slots.contains(slot)) {
+      startTask(() -> awaitHostStart(slot));
+    } else {
+      Sandbox replacement = createSlot();
+      slots.add(replacement);
+      idleSlots.addFirst(replacement);
+    }
+  }
+
+  private void startJob(LeasedJob leased, Sandbox slot) {
+    leasedJobIds.put(slot, leased.job.jobId());
+    waitingJobIds.remove(leased.job.jobId());
+    startTask(() -> runJob(leased, slot));
+  }
+
+  private Sandbox createSlot() {
+    return new Sandbox(options, archives, builds);
   }
 
   private void preemptJob(Sandbox slot, long jobId) {

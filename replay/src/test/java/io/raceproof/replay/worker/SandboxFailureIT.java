@@ -114,6 +114,27 @@ class SandboxFailureIT {
   }
 
   @Test
+  void jobsOfOneConflictRunInTurnAndLeaveOtherSlotsIdle() throws IOException {
+    FixedQueue queue = new FixedQueue();
+    queue.addJob(1);
+    queue.addJob(2);
+    AtomicReference<Configuration> configuration =
+        new AtomicReference<>(createConfiguration(TIMEOUT.multipliedBy(2), "sleep", "600"));
+    try (SandboxWorker worker = createWorker(queue, configuration, options.withSlotCount(2))) {
+      worker.start();
+      ProcessHandle service =
+          await().atMost(TIMEOUT).until(SandboxFailureIT::findSleep, Optional::isPresent).get();
+      await().atMost(TIMEOUT).until(() -> queue.renewedJobIds.contains(2L));
+      assertThat(worker.getStatus().busySlotCount()).isEqualTo(1);
+
+      configuration.set(createConfiguration(TIMEOUT, "false"));
+      service.destroyForcibly();
+
+      await().atMost(TIMEOUT).until(() -> queue.completedJobIds.contains(2L));
+    }
+  }
+
+  @Test
   void serviceThatHungAtStartUpIsNotStartedAgain() {
     // Each start prints a different line.
     Configuration configuration =
@@ -128,6 +149,12 @@ class SandboxFailureIT {
   }
 
   private SandboxWorker createWorker(FixedQueue queue, AtomicReference<Configuration> configuration)
+      throws IOException {
+    return createWorker(queue, configuration, options);
+  }
+
+  private SandboxWorker createWorker(
+      FixedQueue queue, AtomicReference<Configuration> configuration, SandboxOptions options)
       throws IOException {
     return new SandboxWorker(
         "worker",
@@ -156,6 +183,7 @@ class SandboxFailureIT {
   private static final class FixedQueue implements ReplayQueue {
     final Queue<ReplayJob> jobs = new ConcurrentLinkedQueue<>();
     final List<Long> completedJobIds = new CopyOnWriteArrayList<>();
+    final List<Long> renewedJobIds = new CopyOnWriteArrayList<>();
     volatile long preemptedJobId = -1;
 
     void addJob(long jobId) {
@@ -177,6 +205,7 @@ class SandboxFailureIT {
 
     @Override
     public LeaseStatus renewLease(String workerId, long jobId) {
+      renewedJobIds.add(jobId);
       return jobId == preemptedJobId ? LeaseStatus.PREEMPTED : LeaseStatus.RENEWED;
     }
 

@@ -13,6 +13,7 @@ import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.ReaderSource;
 import io.raceproof.protocol.witness.Signature;
 import io.raceproof.protocol.witness.Witness;
+import io.raceproof.replay.proof.DismissalStore;
 import io.raceproof.replay.proof.ProvenCauses;
 import io.raceproof.replay.proof.Prover;
 import io.raceproof.sandbox.isolation.RunConfined;
@@ -143,7 +144,8 @@ class ProcessReuseIT {
                 fixture.getStores(),
                 Declarations.NONE,
                 causes,
-                ReaderSource.NONE)
+                ReaderSource.NONE,
+                DismissalStore.NONE)
             .proveCandidate(candidate);
     return new Result(verdict, pool.countLaunches() - previousCount);
   }

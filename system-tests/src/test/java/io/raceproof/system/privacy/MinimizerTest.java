@@ -28,6 +28,7 @@ import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.replay.minimize.Minimizer;
 import io.raceproof.replay.minimize.ProofInput;
 import io.raceproof.replay.minimize.VariantProver;
+import io.raceproof.replay.proof.PathComparison;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Instant;
@@ -132,7 +133,7 @@ class MinimizerTest {
         minimizeProof(
             createRequest("/carts", "", "state=OPEN&name=Quill".getBytes(UTF_8)),
             PROOF,
-            request -> true,
+            request -> PathComparison.EQUAL,
             request -> {
               provenRequests.add(request);
               return new Verdict.Reproduced(PROOF);
@@ -148,7 +149,7 @@ class MinimizerTest {
         minimizeProof(
             createRequest("/carts", "", "kind=credit&name=Quill".getBytes(UTF_8)),
             PROOF,
-            request -> true,
+            request -> PathComparison.EQUAL,
             request ->
                 request.body().content().toUtf8().contains("credit")
                     ? new Verdict.Reproduced(PROOF)
@@ -158,6 +159,56 @@ class MinimizerTest {
         .contains("credit")
         .doesNotContain("Quill");
     assertThat(minimized.keptOriginals()).contains("kind: credit");
+  }
+
+  @Test
+  void findsTheWordsThatDecideThePathWithOneProof() {
+    AtomicInteger proofCount = new AtomicInteger();
+
+    Candidate minimized =
+        minimizeProof(
+            createRequest("/carts", "", "kind=credit&login=zquill&name=Quill".getBytes(UTF_8)),
+            PROOF,
+            createPathTest("credit", PathComparison.DIFFERENT),
+            request -> {
+              proofCount.incrementAndGet();
+              return new Verdict.Reproduced(PROOF);
+            });
+
+    assertThat(getRequest(minimized).body().content().toUtf8())
+        .contains("credit")
+        .doesNotContain("uill");
+    assertThat(proofCount).hasValue(1);
+  }
+
+  @Test
+  void replacesFreeTextThatChangesThePathButNotTheProof() {
+    Candidate minimized =
+        minimizeProof(
+            createRequest("/carts", "", "name=Quill".getBytes(UTF_8)),
+            PROOF,
+            createPathTest("Quill", PathComparison.DIFFERENT),
+            request -> new Verdict.Reproduced(PROOF));
+
+    assertThat(getRequest(minimized).body().content().toUtf8()).doesNotContain("Quill");
+  }
+
+  @Test
+  void replacesAWordWhoseTokenOnlyMakesACalleeLive() {
+    Candidate minimized =
+        minimizeProof(
+            createRequest("/carts", "", "login=zquill".getBytes(UTF_8)),
+            PROOF,
+            createPathTest("zquill", PathComparison.INCOMPARABLE),
+            request -> new Verdict.Reproduced(PROOF));
+
+    assertThat(getRequest(minimized).body().content().toUtf8()).doesNotContain("zquill");
+  }
+
+  private static Function<RecordedRequest, PathComparison> createPathTest(
+      String word, PathComparison withoutWord) {
+    return request ->
+        request.body().content().toUtf8().contains(word) ? PathComparison.EQUAL : withoutWord;
   }
 
   private static Proof createProof(int line) {
@@ -216,13 +267,13 @@ class MinimizerTest {
 
   private static Candidate minimizeProof(
       RecordedRequest request, Proof proof, Function<RecordedRequest, Verdict> prover) {
-    return minimizeProof(request, proof, variant -> false, prover);
+    return minimizeProof(request, proof, variant -> PathComparison.DIFFERENT, prover);
   }
 
   private static Candidate minimizeProof(
       RecordedRequest request,
       Proof proof,
-      Predicate<RecordedRequest> repeatsPath,
+      Function<RecordedRequest, PathComparison> pathTest,
       Function<RecordedRequest, Verdict> prover) {
     Event entry =
         new Event(
@@ -240,8 +291,8 @@ class MinimizerTest {
             proof,
             new VariantProver() {
               @Override
-              public boolean repeatsPath(ProofInput variant) {
-                return repeatsPath.test(getRequest(variant.candidate()));
+              public PathComparison comparePath(ProofInput variant) {
+                return pathTest.apply(getRequest(variant.candidate()));
               }
 
               @Override

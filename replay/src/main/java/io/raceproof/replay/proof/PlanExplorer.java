@@ -1,0 +1,93 @@
+package io.raceproof.replay.proof;
+
+import io.raceproof.protocol.finding.SandboxException;
+import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.replay.plan.OutsideOrder;
+import io.raceproof.replay.plan.ReplayPlan;
+import io.raceproof.replay.plan.Scope;
+import io.raceproof.replay.schedule.LiveSetGrewException;
+import io.raceproof.replay.schedule.RunContext;
+import io.raceproof.replay.schedule.RunResult;
+import io.raceproof.sandbox.testbed.Testbed;
+import io.raceproof.stores.api.StoreSet;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts a plan's processes and explores it, and starts again when its live set grows or its
+ * processes turn out to remember requests.
+ *
+ * @param raceListener receives each race that is reproduced on the recorded build and data
+ */
+record PlanExplorer(Testbed testbed, StoreSet stores, Consumer<ReproducedRace> raceListener) {
+  Verdict explorePlan(ReplayPlan plan, Exploration.Options options) {
+    try {
+      RunContext context = RunContext.start(testbed, stores, plan, options.recordedBuild());
+      if (options.recordedBuild()) {
+        context.checkBuilds();
+      }
+      CheckedCounter.Limit limit = options.goal().limit();
+      RunContext start = startFromLimit(context, limit);
+      OutsideOrder order = options.goal().outsideOrder();
+      start = order == null ? start : start.withOutsideOrder(order);
+      if (!options.recordedBuild()) {
+        return new SampledRerun(start, options).explore();
+      }
+      Exploration exploration = new Exploration(start, options);
+      Verdict verdict = exploration.explore();
+      if (verdict instanceof Verdict.Reproduced && order == null && options.variant() == null) {
+        raceListener.accept(
+            new ReproducedRace(
+                plan,
+                options.reuse(),
+                Objects.requireNonNull(exploration.getHarmfulSchedule()),
+                limit));
+      }
+      return verdict.dismissesWitness()
+              && options.isFirstSearch()
+              && plan.liveSet().getScope() != Scope.RECORDED_ORDER
+          ? new ThresholdSearch(
+                  context,
+                  options,
+                  exploration.getHistory(),
+                  recorded -> explorePlan(plan, options.withLimit(recorded)))
+              .findVerdict()
+              .orElse(verdict)
+          : verdict;
+    } catch (LiveSetGrewException e) {
+      return explorePlan(plan, options);
+    } catch (StateLeakException e) {
+      return options.variant() == null
+          ? explorePlan(plan, options.withoutReuse())
+          : new Verdict.Inconclusive("The variant diverges from its recording", "");
+    } catch (SandboxException e) {
+      return e.toVerdict();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Runs only the schedule of {@code race}. Throws {@link LiveSetGrewException} as a run does. */
+  RunResult repeatSchedule(ReplayPlan plan, ReproducedRace race) {
+    try {
+      RunContext context = RunContext.start(testbed, stores, plan, /* recordedBuild= */ true);
+      return new Runner(startFromLimit(context, race.limit()), race.reuse())
+          .execute(race.schedule());
+
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static RunContext startFromLimit(
+      RunContext context, CheckedCounter.@Nullable Limit limit) {
+    return limit == null
+        ? context
+        : CheckedCounter.find(context.plan())
+            .map(counter -> counter.startFrom(context, limit.value()))
+            .orElse(context);
+  }
+}

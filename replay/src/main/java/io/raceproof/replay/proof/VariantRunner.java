@@ -1,0 +1,79 @@
+package io.raceproof.replay.proof;
+
+import io.raceproof.protocol.finding.Proof;
+import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.witness.Candidate;
+import io.raceproof.protocol.witness.ReaderSource;
+import io.raceproof.replay.plan.ReplayPlan;
+import io.raceproof.replay.schedule.LiveSetGrewException;
+import io.raceproof.replay.schedule.RunResult;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+
+/**
+ * Repeats one reproduced race on variants: copies of its candidate with other data. It uses only
+ * that race's plan and processes. Not thread-safe.
+ */
+public final class VariantRunner {
+  private final ReproducedRace race;
+  private final ProvenCauses provenCauses;
+  private final Function<Candidate, ReplayPlan> planner;
+  private final PlanExplorer explorer;
+
+  VariantRunner(
+      ReproducedRace race,
+      ProvenCauses provenCauses,
+      Function<Candidate, ReplayPlan> planner,
+      PlanExplorer explorer) {
+    this.race = race;
+    this.provenCauses = provenCauses;
+    this.planner = planner;
+    this.explorer = explorer;
+  }
+
+  /** Runs the race's schedule on {@code variant}, and compares it with the run in {@code proof}. */
+  public PathComparison comparePath(Candidate variant, Proof proof) {
+    ReplayPlan plan = planVariant(variant);
+    Set<String> liveRoutes = plan.liveSet().getRoutes();
+    while (true) {
+      try {
+        RunResult result = explorer.repeatSchedule(plan, race);
+        return result.doubt() == null
+                && RunPaths.areEqual(
+                    result.run(), Objects.requireNonNull(proof.certificate()).suspect())
+            ? PathComparison.EQUAL
+            : PathComparison.DIFFERENT;
+      } catch (LiveSetGrewException e) {
+        // A slice also starts again when it learns that the order on a key matters.
+        if (!plan.liveSet().getRoutes().equals(liveRoutes)) {
+          return PathComparison.INCOMPARABLE;
+        }
+      }
+    }
+  }
+
+  /**
+   * Searches {@code variant} for a proof, starting with the race's schedule.
+   *
+   * @param unrepairedKeys the keys for which no repair is searched
+   */
+  public Verdict proveVariant(
+      Candidate variant, ReaderSource readers, List<String> unrepairedKeys) {
+    return explorer.explorePlan(
+        planVariant(variant),
+        new Exploration.Options(
+            readers,
+            new Exploration.Goal(null, /* explainsAnomaly= */ false, race.limit()),
+            provenCauses,
+            race.reuse(),
+            new Exploration.Variant(race.schedule(), unrepairedKeys)));
+  }
+
+  private ReplayPlan planVariant(Candidate variant) {
+    ReplayPlan plan = planner.apply(variant);
+    plan.adoptGrowth(race.plan());
+    return plan;
+  }
+}
