@@ -65,6 +65,7 @@ Each entry records one design decision or measurement: the problem, the options 
 - [Sandbox isolation](sandbox-isolation.md)
 - [Quiescence and virtual time](sandbox-quiescence.md)
 - [Sandbox speed](sandbox-speed.md)
+- [Fewer runs for a verdict](fewer-runs.md)
 - [Services as deployed](services-as-deployed.md)
 - [Seeding a private Redis from a recording](redis-seeding.md)
 - [Seeding a private database](sql-seeding.md)

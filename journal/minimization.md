@@ -30,6 +30,8 @@ Three proofs that need fresh processes for each run took 12, 16 and 22 s longer.
 Those 38 proofs made 20 reports. A job now lists the proofs that the controller already has, and an equal one is not minimized, since it is not stored.
 A worker's own list would be stale after a deletion. Reporting first and minimizing later was rejected: an export or webhook in between would carry the originals.
 
+Trials have since become [single runs](fewer-runs.md#minimization).
+
 ## Start-up calls
 
 Their replies were added to the proof after minimization, so a bundle, which the reader token can download, held a configuration server's content.
