@@ -2,8 +2,10 @@ package io.raceproof.images;
 
 import io.raceproof.protocol.json.Json;
 import java.io.BufferedInputStream;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
 import org.apache.commons.compress.archivers.tar.TarArchiveInputStream;
+import org.apache.commons.compress.archivers.tar.TarConstants;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.compress.compressors.zstandard.ZstdCompressorInputStream;
 import org.apache.commons.compress.compressors.zstandard.ZstdUtils;
@@ -49,9 +52,14 @@ record Layer(List<Entry> entries, long byteCount) {
   static void extractArchive(Path archive, Path directory, long maxBytes) throws IOException {
     List<Entry> entries = new ArrayList<>();
     long byteCount = 0;
+    // Some tools omit the zeros after the last file, which container engines accept.
+    ByteArrayInputStream padding =
+        new ByteArrayInputStream(new byte[TarConstants.DEFAULT_RCDSIZE - 1]);
     try (InputStream file = new BufferedInputStream(Files.newInputStream(archive), 1 << 16);
         TarArchiveInputStream tar =
-            new TarArchiveInputStream(decompress(file), StandardCharsets.UTF_8.name())) {
+            new TarArchiveInputStream(
+                new SequenceInputStream(decompress(file), padding),
+                StandardCharsets.UTF_8.name())) {
       for (TarArchiveEntry header; (header = readHeader(tar)) != null; ) {
         byteCount += (Math.min(header.getRealSize(), maxBytes) / BLOCK_BYTES + 1) * BLOCK_BYTES;
         if (byteCount > maxBytes) {
@@ -69,6 +77,10 @@ record Layer(List<Entry> entries, long byteCount) {
         if (kind == Kind.FILE) {
           Path content = getContentFile(directory, entries.size());
           Files.copy(tar, content);
+          if (padding.available() < TarConstants.DEFAULT_RCDSIZE - 1) {
+            throw ImageException.ofInvalidContent(
+                "a layer ends inside its file " + header.getName());
+          }
           Files.setAttribute(content, "unix:mode", (header.getMode() & 0755) | 0600);
           Files.setLastModifiedTime(content, header.getLastModifiedTime());
         }

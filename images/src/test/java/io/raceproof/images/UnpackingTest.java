@@ -9,8 +9,10 @@ import io.raceproof.testsupport.ImageLayout;
 import io.raceproof.testsupport.ImageLayout.Blob;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.zip.GZIPOutputStream;
@@ -86,6 +88,20 @@ class UnpackingTest extends ImageFixture {
 
     assertThat((int) Files.getAttribute(image.getRoot().resolve("tool"), "unix:mode") & 07777)
         .isEqualTo(0755);
+  }
+
+  /** {@code umoci insert} ends an archive with the last file's content. */
+  @Test
+  void archiveMayLackItsPaddingButNoContent() throws IOException {
+    byte[] archive = createArchive("a=12");
+    int contentEnd = new String(archive, StandardCharsets.ISO_8859_1).lastIndexOf("12") + 2;
+    Blob truncated = addImage(layout.addBlob(Arrays.copyOf(archive, contentEnd - 1)));
+
+    assertThat(
+            listContent(obtainImage(addImage(layout.addBlob(Arrays.copyOf(archive, contentEnd))))))
+        .containsExactly("a=12");
+    assertThatThrownBy(() -> obtainImage(truncated))
+        .hasMessageContaining("a layer ends inside its file a");
   }
 
   @Test

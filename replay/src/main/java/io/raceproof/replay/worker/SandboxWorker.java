@@ -256,6 +256,11 @@ public final class SandboxWorker implements AutoCloseable {
         LOGGER.info("job {} will be repeated, because a build changed while it ran", job.jobId());
         return;
       }
+      if (job.bundle() == null && verdict instanceof Verdict.Reproduced reproduced) {
+        fingerprints =
+            new WorkerImages(options.images(), configuration.get().services())
+                .updateFingerprints(fingerprints, builds, candidate, reproduced.proof());
+      }
       ReplayInputs inputs =
           new ReplayInputs(
               settings, candidate.getBuildDigests(), readers.getConsultedReaders(), fingerprints);

@@ -2,22 +2,28 @@ package io.raceproof.replay.worker;
 
 import io.raceproof.protocol.config.ServiceEntry;
 import io.raceproof.protocol.event.Origin;
+import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.image.ImageEntry;
 import io.raceproof.protocol.image.ImageRequest;
 import io.raceproof.protocol.image.ImageStore;
 import io.raceproof.protocol.io.PrivateFiles;
+import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.replay.host.HostRequest;
 import io.raceproof.replay.host.RecordedBuilds;
+import io.raceproof.sandbox.testbed.BuildFingerprints;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The images of one catalog, as a worker supplies them to its sandboxes. */
@@ -71,6 +77,25 @@ record WorkerImages(@Nullable ImageStore store, Map<String, ServiceEntry> catalo
   Map<String, Long> extendFingerprints(
       Map<String, Long> fingerprints, Collection<Origin> recorded) {
     return store == null ? fingerprints : store.extendFingerprints(fingerprints, catalog, recorded);
+  }
+
+  /**
+   * Only a proof tells that a process ran an earlier image of its tag. The fingerprint then differs
+   * from the workers', so the report is rerun on the current image at once. A race between two
+   * images of one service is exempt, because no single image can show it.
+   */
+  Map<String, Long> updateFingerprints(
+      Map<String, Long> fingerprints, BuildFingerprints builds, Candidate candidate, Proof proof) {
+    List<Origin> origins = new ArrayList<>(RecordedBuilds.listOrigins(candidate));
+    Map<String, ServiceEntry> entries = new HashMap<>(catalog);
+    entries.keySet().retainAll(proof.listServices());
+    entries.values().removeIf(entry -> entry.image() == null);
+    proof.liveServices().stream().collect(Collectors.groupingBy(Origin::service)).values().stream()
+        .filter(processes -> processes.stream().map(Origin::buildDigest).distinct().count() == 1)
+        .forEach(origins::addAll);
+    Map<String, Long> updated = new HashMap<>(fingerprints);
+    updated.putAll(extendFingerprints(builds.computeFingerprints(entries), origins));
+    return updated;
   }
 
   private Optional<ImageEntry> findEntry(String service) {
