@@ -36,7 +36,7 @@ paths:
         - {name: format, in: query, schema: {enum: [json, text, markdown, html], default: json}}
       responses:
         "200":
-          description: The report. The JSON form adds variants, proof, usual_fix and rerun_command to the finding
+          description: The report. The JSON form adds variants, proof, usual_fix, trace_links and rerun_command to the finding
           content:
             application/json: {schema: {$ref: "#/components/schemas/Finding"}}
             text/plain: {}

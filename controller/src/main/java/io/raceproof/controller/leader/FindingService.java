@@ -56,6 +56,7 @@ final class FindingService implements FindingStore {
   private final AdmissionService admission;
   private final CoverageTracker coverage;
   private final Announcements announcements;
+  private final FindingListing listing;
   private final Supplier<Configuration> configuration;
 
   FindingService(
@@ -68,18 +69,28 @@ final class FindingService implements FindingStore {
     this.coverage = coverage;
     this.configuration = configuration;
     announcements = new Announcements(access, configuration);
+    listing =
+        new FindingListing(
+            access::getTime,
+            () -> {
+              admission.saveOccurrences();
+              return listAll().stream().sorted(LIST_ORDER).toList();
+            });
   }
 
   @Override
   public FindingPage listFindings(FindingQuery query) throws IOException {
-    admission.saveOccurrences();
-    List<Finding> all = listAll();
+    FindingListing.Snapshot all =
+        listing.obtainSnapshot(
+            List.of(
+                configuration.get(), access.readLinearizable(ControllerState::countUserCommands)));
     Set<String> knownServices = new HashSet<>(configuration.get().services().keySet());
-    all.forEach(finding -> knownServices.addAll(finding.services()));
+    knownServices.addAll(all.services());
     List<Finding> findings =
-        all.stream().filter(finding -> query.matchesFilters(finding, knownServices)).toList();
-    List<Finding> matches =
-        findings.stream().filter(query::matchesState).sorted(LIST_ORDER).toList();
+        all.findings().stream()
+            .filter(finding -> query.matchesFilters(finding, knownServices))
+            .toList();
+    List<Finding> matches = findings.stream().filter(query::matchesState).toList();
     return new FindingPage(
         matches.stream().skip(query.offset()).limit(query.limit()).toList(),
         matches.size(),

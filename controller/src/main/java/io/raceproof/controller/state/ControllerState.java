@@ -40,6 +40,7 @@ public final class ControllerState implements ReplicatedState {
   private final StateMigration migration;
   private final AtomicBoolean erasureRequested = new AtomicBoolean();
   private Tables tables = Tables.createEmpty();
+  private long userCommandCount;
   private volatile int formatVersion = INITIAL_FORMAT_VERSION;
 
   private record Tables(
@@ -161,7 +162,16 @@ public final class ControllerState implements ReplicatedState {
     runLocked(() -> applyTransition(StateMigration.omitLaterFields(command, formatVersion)));
   }
 
+  /** Counts the decisions and deletions that this process has applied. Not replicated. */
+  public long countUserCommands() {
+    return userCommandCount;
+  }
+
   private void applyTransition(StateCommand command) {
+    if (command instanceof StateCommand.SaveDecision
+        || command instanceof StateCommand.DeleteFinding) {
+      userCommandCount++;
+    }
     ReplayTransitions replays = new ReplayTransitions(this);
     boolean upgraded = hasFormat(3);
     if (command instanceof StateCommand.RegisterNode register) {

@@ -9,6 +9,7 @@ import io.javalin.http.HttpStatus;
 import io.raceproof.protocol.cluster.FindingStore;
 import io.raceproof.protocol.cluster.StatusSource;
 import io.raceproof.protocol.concurrent.ConcurrencyLimit;
+import io.raceproof.protocol.config.Configuration;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.finding.Bundle;
 import io.raceproof.protocol.finding.BundleFile;
@@ -23,11 +24,13 @@ import io.raceproof.protocol.finding.Severity;
 import io.raceproof.protocol.witness.ReaderExamples;
 import io.raceproof.protocol.witness.ReaderSource;
 import io.raceproof.protocol.witness.Witness;
+import io.raceproof.server.config.ConfigurationSource;
 import io.raceproof.server.config.EnumNames;
 import io.raceproof.server.local.Installation;
 import io.raceproof.server.report.FindingListText;
 import io.raceproof.server.report.ReportFormat;
 import io.raceproof.server.report.ShellCommands;
+import io.raceproof.server.report.TraceLinks;
 import io.raceproof.server.rpc.Polling;
 import io.raceproof.server.security.Credentials;
 import io.raceproof.server.ui.CoveragePage;
@@ -50,11 +53,11 @@ final class FindingRoutes {
   private final FindingStore findings;
   private final StatusSource status;
   private final ReaderSource readers;
-  private final @Nullable Path configurationFile;
+  private final ConfigurationSource configuration;
   private final @Nullable Path credentialsDirectory;
 
   FindingRoutes(ApiServer.Backend backend, @Nullable Credentials credentials) {
-    configurationFile = backend.configuration().getFile();
+    configuration = backend.configuration();
     credentialsDirectory = credentials == null ? null : credentials.directory();
     findings =
         new RedactingFindingStore(
@@ -90,7 +93,7 @@ final class FindingRoutes {
           sendPage(
               context,
               FindingListPage.renderPage(
-                  query, page, listTopAnomalies(query, page), status.getStatus()));
+                  query, page, listTopAnomalies(query, page), status.getStatus(), listTeams()));
         },
         Permission.READ);
     routes.get(
@@ -102,12 +105,20 @@ final class FindingRoutes {
                 FindingDetailPage.renderPage(
                     findings.getFinding(context.pathParam("id")),
                     createCommands(context),
+                    new TraceLinks(configuration.getTraceUrl()),
                     status.getStatus())),
         Permission.READ);
     routes.get(
         "/coverage",
         context -> sendPage(context, CoveragePage.renderPage(status.getStatus())),
         Permission.READ);
+  }
+
+  private List<String> listTeams() {
+    Configuration current = configuration.getConfiguration();
+    return current.listOwners(List.copyOf(current.services().keySet())).stream()
+        .sorted(String.CASE_INSENSITIVE_ORDER)
+        .toList();
   }
 
   private void listFindings(Context context) throws IOException {
@@ -139,7 +150,10 @@ final class FindingRoutes {
     context
         .result(
             format
-                .renderReport(findings.getFinding(context.pathParam("id")), createCommands(context))
+                .renderReport(
+                    findings.getFinding(context.pathParam("id")),
+                    createCommands(context),
+                    new TraceLinks(configuration.getTraceUrl()))
                 .getBytes(UTF_8))
         .contentType(format.getContentType());
   }
@@ -196,7 +210,7 @@ final class FindingRoutes {
     String apiUrl = context.scheme() + "://" + context.host();
     return AccessControl.hasLoopbackHost(context)
         ? ShellCommands.createLocal(
-            apiUrl, Installation.getCurrent(), configurationFile, credentialsDirectory)
+            apiUrl, Installation.getCurrent(), configuration.getFile(), credentialsDirectory)
         : ShellCommands.createRemote(apiUrl);
   }
 

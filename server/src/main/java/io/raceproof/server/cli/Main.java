@@ -48,6 +48,7 @@ public final class Main {
           ReplayCommand.class,
           EmittersCommand.class,
           NodesCommand.class,
+          CatalogCommand.class,
           DoctorCommand.class,
           CredentialsCommand.class);
 

@@ -6,8 +6,11 @@ import io.raceproof.sandbox.testbed.BuildFingerprints;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,13 +24,13 @@ public final class ConfigurationSource {
   private volatile ServerConfiguration current;
   private volatile boolean valid = true;
   private long loadedFingerprint;
-  private boolean hadContent;
+  private List<IncludePattern> includePatterns = List.of();
+  private Set<Path> filesWithContent = Set.of();
 
   /** Loads the configuration, or throws {@link IllegalArgumentException}. */
   public ConfigurationSource(@Nullable Path file, LocalCatalog localCatalog) {
     this.file = file;
     this.localCatalog = localCatalog;
-    loadedFingerprint = computeFingerprint();
     current = parseFiles();
   }
 
@@ -39,8 +42,12 @@ public final class ConfigurationSource {
     return current.configuration();
   }
 
-  public Optional<ServerConfiguration.Webhook> findWebhook() {
-    return Optional.ofNullable(current.webhook());
+  public List<ServerConfiguration.Webhook> listWebhooks() {
+    return current.webhooks();
+  }
+
+  public String getTraceUrl() {
+    return current.traceUrl();
   }
 
   /** Whether the last reload succeeded. */
@@ -50,7 +57,6 @@ public final class ConfigurationSource {
 
   /** Reads the files again. If they are invalid, throws and keeps the previous configuration. */
   public synchronized void reloadFiles() {
-    loadedFingerprint = computeFingerprint();
     try {
       current = parseFiles();
       valid = true;
@@ -62,19 +68,30 @@ public final class ConfigurationSource {
 
   /** Whether a file has changed since the last reload, successful or not. */
   public synchronized boolean hasChanged() {
-    return computeFingerprint() != loadedFingerprint;
+    return hashOwnFiles() + hashIncludedFiles() != loadedFingerprint;
   }
 
   private ServerConfiguration parseFiles() {
-    Optional<ServerConfiguration> content =
-        Optional.ofNullable(file).flatMap(ConfigurationParser::parseContent);
-    if (content.isEmpty() && hadContent) {
-      // A file is empty for a moment while it is rewritten, which must not lift its suppressions.
-      throw new IllegalArgumentException(
-          file + " has become empty; write {} to remove every setting");
+    // Each file's part of the fingerprint precedes its reading, so that no change is missed.
+    long ownHash = hashOwnFiles();
+    loadedFingerprint = ownHash + hashIncludedFiles();
+    Optional<YamlValue> root = Optional.ofNullable(file).flatMap(YamlValue::readFile);
+    includePatterns = root.map(ConfigurationParser::listPatterns).orElse(List.of());
+    loadedFingerprint = ownHash + hashIncludedFiles();
+    List<YamlValue> included = root.map(ConfigurationParser::readIncluded).orElse(List.of());
+    Set<Path> readFiles =
+        Stream.concat(root.stream(), included.stream())
+            .map(YamlValue::file)
+            .collect(Collectors.toSet());
+    for (Path listed : Stream.concat(Stream.ofNullable(file), listIncludedFiles()).toList()) {
+      if (filesWithContent.contains(listed) && !readFiles.contains(listed)) {
+        // A file is empty for a moment while it is rewritten, which must not lift its suppressions.
+        throw new IllegalArgumentException(
+            listed + " has become empty; write {} to remove every setting");
+      }
     }
-    hadContent = content.isPresent();
-    ServerConfiguration parsed = content.orElse(ServerConfiguration.EMPTY);
+    filesWithContent = readFiles;
+    ServerConfiguration parsed = ConfigurationParser.parseDocuments(root, included);
     Map<String, ServiceEntry> services = new LinkedHashMap<>(parsed.configuration().services());
     for (Path entryFile : localCatalog.listFiles()) {
       ConfigurationParser.parseFile(entryFile)
@@ -84,10 +101,19 @@ public final class ConfigurationSource {
     }
     return new ServerConfiguration(
         parsed.configuration().withServices(Collections.unmodifiableMap(services)),
-        parsed.webhook());
+        parsed.webhooks(),
+        parsed.traceUrl());
   }
 
-  private long computeFingerprint() {
+  private Stream<Path> listIncludedFiles() {
+    return includePatterns.stream().flatMap(pattern -> pattern.listFiles().stream());
+  }
+
+  private long hashIncludedFiles() {
+    return listIncludedFiles().mapToLong(BuildFingerprints::hashMetadata).sum();
+  }
+
+  private long hashOwnFiles() {
     return Stream.concat(Stream.ofNullable(file), localCatalog.listFiles().stream())
         .mapToLong(BuildFingerprints::hashMetadata)
         .sum();

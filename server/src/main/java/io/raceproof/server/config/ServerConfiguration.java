@@ -3,19 +3,37 @@ package io.raceproof.server.config;
 import io.raceproof.protocol.config.Configuration;
 import io.raceproof.protocol.finding.Severity;
 import java.net.URI;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 
-/** A configuration file. Only {@code configuration} is passed into sandboxes. */
-public record ServerConfiguration(Configuration configuration, @Nullable Webhook webhook) {
-  static final ServerConfiguration EMPTY = new ServerConfiguration(Configuration.EMPTY, null);
+/**
+ * A configuration file with those that it includes. Only {@code configuration} is passed into
+ * sandboxes.
+ *
+ * @param traceUrl a link into the tracing system, with {@link #TRACE_ID_PLACEHOLDER}; may be empty
+ */
+public record ServerConfiguration(
+    Configuration configuration, List<Webhook> webhooks, String traceUrl) {
+  public static final String TRACE_ID_PLACEHOLDER = "{trace_id}";
 
   /**
-   * The receiver of new reports.
+   * A receiver of new reports.
    *
    * @param secret the key of the signature; empty to send none
    * @param publicUrl the base of links to findings; empty for the sending node's API URL
+   * @param owners the teams whose reports it gets; empty for all reports
    */
-  public record Webhook(URI url, String secret, String publicUrl, Severity minSeverity) {
+  public record Webhook(
+      URI url, String secret, String publicUrl, Severity minSeverity, List<String> owners) {
+    public Webhook(URI url, String secret, String publicUrl, Severity minSeverity) {
+      this(url, secret, publicUrl, minSeverity, List.of());
+    }
+
+    /** Ignores letter case, as the filter by owner does. */
+    public boolean servesAny(List<String> teams) {
+      return owners.isEmpty()
+          || teams.stream().anyMatch(team -> owners.stream().anyMatch(team::equalsIgnoreCase));
+    }
+
     /** Omits the path and the secret, which are both credentials. */
     @Override
     public String toString() {

@@ -39,6 +39,15 @@ record YamlValue(Path file, String keyPath, Node node) {
 
   /** Returns the root of {@code file}, or nothing if the file has no content. */
   static Optional<YamlValue> readFile(Path file) {
+    List<YamlValue> documents = readDocuments(file);
+    if (documents.size() > 1) {
+      throw documents.get(1).createError("expected one YAML document, found " + documents.size());
+    }
+    return documents.stream().findFirst();
+  }
+
+  /** Returns the roots of the documents in {@code file} that have content. */
+  static List<YamlValue> readDocuments(Path file) {
     String text = TextFiles.readText(file);
     LoaderOptions options = new LoaderOptions();
     options.setMergeOnCompose(true);
@@ -53,10 +62,7 @@ record YamlValue(Path file, String keyPath, Node node) {
           .composeAll(new StringReader(source))
           .forEach(root -> documents.add(new YamlValue(file, "", root)));
       documents.removeIf(YamlValue::isNull);
-      if (documents.size() > 1) {
-        throw documents.get(1).createError("expected one YAML document, found " + documents.size());
-      }
-      return documents.stream().findFirst();
+      return documents;
     } catch (MarkedYAMLException e) {
       throw new IllegalArgumentException(
           file
@@ -190,6 +196,32 @@ record YamlValue(Path file, String keyPath, Node node) {
     return IntStream.range(0, items.size())
         .mapToObj(index -> new YamlValue(file, keyPath + "[" + index + "]", items.get(index)))
         .toList();
+  }
+
+  /** Follows {@code keys} through nested mappings. Returns nothing at an absent or null value. */
+  Optional<YamlValue> findPath(String... keys) {
+    Optional<YamlValue> value = Optional.of(this);
+    for (String key : keys) {
+      value =
+          value
+              .map(mapping -> mapping.asEntries(UnaryOperator.identity()).get(key))
+              .map(MappingEntry::value)
+              .filter(found -> !found.isNull());
+    }
+    return value;
+  }
+
+  Optional<String> findText(String... keys) {
+    return findPath(keys).map(YamlValue::asRawText);
+  }
+
+  List<YamlValue> listItems(String... keys) {
+    return findPath(keys).map(YamlValue::asList).orElse(List.of());
+  }
+
+  /** Accepts a single value in place of a list of one. */
+  List<YamlValue> asItems() {
+    return isScalar() ? List.of(this) : asList();
   }
 
   /** One entry of a mapping. */

@@ -31,6 +31,10 @@ public record Document(String title, List<Block> blocks) {
 
     T renderTable(Table table);
 
+    default T renderLink(Link link) {
+      return renderParagraph(link.text() + ": " + link.url());
+    }
+
     default T renderComparison(Comparison comparison) {
       return renderTable(comparison.toMarkedTable());
     }
@@ -55,6 +59,14 @@ public record Document(String title, List<Block> blocks) {
     @Override
     public <T> T renderWith(Renderer<T> renderer) {
       return renderer.renderParagraph(text);
+    }
+  }
+
+  /** {@code url} starts with http or https, and holds no white space or angle bracket. */
+  public record Link(String text, String url) implements Block {
+    @Override
+    public <T> T renderWith(Renderer<T> renderer) {
+      return renderer.renderLink(this);
     }
   }
 

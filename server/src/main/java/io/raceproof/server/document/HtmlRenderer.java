@@ -1,5 +1,6 @@
 package io.raceproof.server.document;
 
+import static j2html.TagCreator.a;
 import static j2html.TagCreator.body;
 import static j2html.TagCreator.dd;
 import static j2html.TagCreator.div;
@@ -92,6 +93,11 @@ public final class HtmlRenderer implements Document.Renderer<DomContent> {
   @Override
   public DomContent renderParagraph(String paragraph) {
     return p(paragraph);
+  }
+
+  @Override
+  public DomContent renderLink(Document.Link link) {
+    return p(a(link.text()).withHref(link.url()).withRel("noreferrer"));
   }
 
   @Override

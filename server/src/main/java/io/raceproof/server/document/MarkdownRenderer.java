@@ -27,6 +27,11 @@ public final class MarkdownRenderer implements Document.Renderer<String> {
     return escapeText(text);
   }
 
+  @Override
+  public String renderLink(Document.Link link) {
+    return "[" + escapeText(link.text()) + "](<" + link.url() + ">)";
+  }
+
   /** An indented block has no fence that its content could close. */
   @Override
   public String renderCode(String text) {

@@ -30,7 +30,6 @@ import io.raceproof.replay.worker.SandboxWorker;
 import io.raceproof.server.api.ApiServer;
 import io.raceproof.server.api.RedactingFindingStore;
 import io.raceproof.server.config.ConfigurationSource;
-import io.raceproof.server.config.ServerConfiguration;
 import io.raceproof.server.rpc.CollectorClient;
 import io.raceproof.server.rpc.ControlClient;
 import io.raceproof.server.rpc.ExampleClient;
@@ -48,6 +47,8 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -189,30 +190,30 @@ public final class Node implements AutoCloseable {
   }
 
   private void startWebhook(Controller controller, ControlClient control) {
-    WebhookSender sender =
-        new WebhookSender(
+    ExecutorService senders =
+        Executors.newCachedThreadPool(task -> DaemonThreads.createThread("webhook-sender", task));
+    components.push(senders::shutdownNow);
+    WebhookRouter router =
+        new WebhookRouter(
             options.member().apiUrl(),
             control.createProxy(WebhookState.class, Duration.ZERO),
-            Clock.systemUTC());
-    SilenceAnnouncer silences = new SilenceAnnouncer(sender, Clock.systemUTC());
+            Clock.systemUTC(),
+            senders);
     components.push(
         PeriodicTask.start(
             "webhook",
             WebhookSender.POLL_INTERVAL,
             () -> {
-              Optional<ServerConfiguration.Webhook> webhook = configuration.findWebhook();
-              if (webhook.isEmpty() && controller.isLeader()) {
-                controller.getService(WebhookState.class).setPostFailure("");
-              } else if (webhook.isPresent() && controller.isLeader()) {
-                silences.announceIfDue(
-                    webhook.get(),
-                    controller.getService(StatusSource.class),
-                    controller.getClusterTime());
-                sender.announceFindings(
-                    webhook.get(),
-                    new RedactingFindingStore(
-                        controller.getService(FindingStore.class),
-                        configuration::getConfiguration));
+              if (controller.isLeader()) {
+                router.routeFindings(
+                    configuration.listWebhooks(),
+                    new WebhookRouter.Sources(
+                        new RedactingFindingStore(
+                            controller.getService(FindingStore.class),
+                            configuration::getConfiguration),
+                        new SharedStatus(controller.getService(StatusSource.class)),
+                        configuration.getConfiguration(),
+                        controller.getClusterTime()));
               }
             }));
   }

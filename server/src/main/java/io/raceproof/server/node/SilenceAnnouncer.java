@@ -13,6 +13,7 @@ import java.time.InstantSource;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -40,7 +41,11 @@ final class SilenceAnnouncer {
   }
 
   /** After a failure, the next check posts again. Seals are compared with {@code clusterTime}. */
-  void announceIfDue(ServerConfiguration.Webhook webhook, StatusSource source, Instant clusterTime)
+  void announceIfDue(
+      ServerConfiguration.Webhook webhook,
+      Predicate<String> isOwnService,
+      StatusSource source,
+      Instant clusterTime)
       throws IOException {
     Instant now = clock.instant();
     if (now.isBefore(nextCheckAt) || !sender.mayPost(webhook)) {
@@ -60,7 +65,9 @@ final class SilenceAnnouncer {
         silent.stream()
             .filter(
                 emitter ->
-                    previousIds.contains(emitter.id()) && !announcedIds.contains(emitter.id()))
+                    isOwnService.test(emitter.service())
+                        && previousIds.contains(emitter.id())
+                        && !announcedIds.contains(emitter.id()))
             .toList();
     previousIds = collectIds(silent);
     if (!due.isEmpty()) {

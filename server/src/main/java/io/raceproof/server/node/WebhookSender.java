@@ -2,7 +2,6 @@ package io.raceproof.server.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.raceproof.protocol.cluster.FindingStore;
 import io.raceproof.protocol.cluster.WebhookState;
 import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.finding.Finding;
@@ -30,6 +29,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
@@ -38,10 +38,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Posts each new, reopened or withdrawn report to the webhook, at least once. A report is marked as
- * announced only after a 2xx response; until then it is retried with its own backoff. Posts are a
- * second apart, which is Slack's limit, and all wait for a {@code Retry-After}. A permanent or
- * lasting failure raises an alert. One thread calls it.
+ * Posts new, reopened and withdrawn reports to one URL. Until a 2xx response, each is retried with
+ * its own backoff. Posts are a second apart, which is Slack's limit, and all wait for a {@code
+ * Retry-After}. One thread at a time calls it.
  */
 final class WebhookSender {
   static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
@@ -61,7 +60,6 @@ final class WebhookSender {
   private final PostFailures failures = new PostFailures();
   private @Nullable HttpClient client;
   private Instant nextPostAt = Instant.MIN;
-  private long lastUrlHash;
 
   private record Retry(long delaySeconds, Instant dueAt) {}
 
@@ -77,25 +75,14 @@ final class WebhookSender {
     this.clock = clock;
   }
 
-  void announceFindings(ServerConfiguration.Webhook webhook, FindingStore store)
+  void announceFindings(
+      ServerConfiguration.Webhook webhook, List<Finding> findings, Consumer<Finding> onAccepted)
       throws IOException {
-    List<Finding> findings =
-        store.listUnannouncedFindings().stream()
-            .filter(
-                finding ->
-                    finding.severity() != null
-                        && finding.severity().compareTo(webhook.minSeverity()) >= 0)
-            .toList();
     Set<String> subjects =
         findings.stream().map(Finding::id).collect(Collectors.toCollection(HashSet::new));
     subjects.add(NOTICE_SUBJECT);
-    if (hashUrl(webhook) != lastUrlHash) {
-      // Another receiver's failures and backoff do not apply.
-      subjects.clear();
-    }
     retries.keySet().retainAll(subjects);
     failures.retainSubjects(subjects);
-    state.setPostFailure(failures.describeFailure(clock.instant()));
     for (Finding finding : findings) {
       Retry retry = retries.get(finding.id());
       if (retry != null && clock.instant().isBefore(retry.dueAt())) {
@@ -106,7 +93,7 @@ final class WebhookSender {
       }
       try {
         postFinding(webhook, finding);
-        store.markAnnounced(finding.id());
+        onAccepted.accept(finding);
       } catch (IOException e) {
         long delaySeconds =
             retry == null ? 1 : Math.min(MAX_RETRY_SECONDS, 2 * retry.delaySeconds());
@@ -120,6 +107,11 @@ final class WebhookSender {
             delaySeconds);
       }
     }
+  }
+
+  /** Returns a failure that is permanent or has lasted, or an empty string. */
+  String describeFailure() {
+    return failures.describeFailure(clock.instant());
   }
 
   private void postFinding(ServerConfiguration.Webhook webhook, Finding finding)
@@ -151,11 +143,9 @@ final class WebhookSender {
     return webhook.publicUrl().isEmpty() ? apiUrl : webhook.publicUrl();
   }
 
-  /** The stored delay may be a former leader's. No delay applies to another receiver. */
+  /** The stored delay may be a former leader's. */
   boolean mayPost(ServerConfiguration.Webhook webhook) throws IOException {
-    long urlHash = hashUrl(webhook);
-    return (urlHash != lastUrlHash || !clock.instant().isBefore(nextPostAt))
-        && state.getPostDelay(urlHash).isZero();
+    return !clock.instant().isBefore(nextPostAt) && state.getPostDelay(hashUrl(webhook)).isZero();
   }
 
   private static long hashUrl(ServerConfiguration.Webhook webhook) {
@@ -220,7 +210,6 @@ final class WebhookSender {
     } finally {
       // A post without a response counts toward the receiver's rate limit too.
       nextPostAt = clock.instant().plus(Collections.max(List.of(delay, MIN_POST_INTERVAL)));
-      lastUrlHash = hashUrl(webhook);
     }
   }
 

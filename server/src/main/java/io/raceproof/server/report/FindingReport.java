@@ -37,7 +37,8 @@ import org.jspecify.annotations.Nullable;
 public final class FindingReport {
   private FindingReport() {}
 
-  public static Document createDocument(FindingDetail detail, ShellCommands commands) {
+  public static Document createDocument(
+      FindingDetail detail, ShellCommands commands, TraceLinks traces) {
     Finding finding = detail.finding();
     Proof proof = detail.proof();
     List<Block> blocks = new ArrayList<>();
@@ -80,6 +81,7 @@ public final class FindingReport {
     addSection(blocks, "Details", describeFacts(finding));
     addSection(blocks, "Stacks", describeStacks(proof));
     addSection(blocks, "Requests", describeActors(proof));
+    blocks.addAll(traces.listLinks(proof));
     addSection(blocks, "Sandbox", describeSandbox(proof));
     return new Document(finding.summary(), blocks);
   }

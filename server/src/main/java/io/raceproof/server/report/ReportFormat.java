@@ -26,18 +26,21 @@ public enum ReportFormat {
     return mediaType + "; charset=utf-8";
   }
 
-  public String renderReport(FindingDetail detail, ShellCommands commands) {
+  public String renderReport(FindingDetail detail, ShellCommands commands, TraceLinks traces) {
     return switch (this) {
-      case TEXT -> TextRenderer.renderDocument(FindingReport.createDocument(detail, commands));
+      case TEXT ->
+          TextRenderer.renderDocument(FindingReport.createDocument(detail, commands, traces));
       case MARKDOWN ->
-          MarkdownRenderer.renderDocument(FindingReport.createDocument(detail, commands));
-      case HTML -> HtmlRenderer.renderDocument(FindingReport.createDocument(detail, commands));
-      case JSON -> renderJson(detail, commands);
+          MarkdownRenderer.renderDocument(FindingReport.createDocument(detail, commands, traces));
+      case HTML ->
+          HtmlRenderer.renderDocument(FindingReport.createDocument(detail, commands, traces));
+      case JSON -> renderJson(detail, commands, traces);
     };
   }
 
   /** The fields of an element of {@code findings --json}, followed by the proof. */
-  private static String renderJson(FindingDetail detail, ShellCommands commands) {
+  private static String renderJson(
+      FindingDetail detail, ShellCommands commands, TraceLinks traces) {
     ObjectNode report = Json.MAPPER.valueToTree(detail.finding());
     report.set("variants", Json.MAPPER.valueToTree(detail.variants()));
     Proof proof = detail.proof();
@@ -45,6 +48,7 @@ public enum ReportFormat {
     if (proof != null) {
       report.withObjectProperty("proof").remove(List.of("certificate", "reader_examples"));
       report.put("usual_fix", FindingReport.getExplanation(proof).fix());
+      report.set("trace_links", Json.MAPPER.valueToTree(traces.listLinks(proof)));
       report.put("rerun_command", commands.formatRerun(detail.finding().id()));
     }
     return report.toPrettyString() + "\n";

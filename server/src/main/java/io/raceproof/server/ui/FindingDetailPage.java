@@ -19,6 +19,7 @@ import io.raceproof.server.document.HtmlRenderer;
 import io.raceproof.server.report.DecisionSection;
 import io.raceproof.server.report.FindingReport;
 import io.raceproof.server.report.ShellCommands;
+import io.raceproof.server.report.TraceLinks;
 import j2html.tags.DomContent;
 import java.util.List;
 
@@ -27,7 +28,7 @@ public final class FindingDetailPage {
   private FindingDetailPage() {}
 
   public static String renderPage(
-      FindingDetail detail, ShellCommands commands, ClusterStatus status) {
+      FindingDetail detail, ShellCommands commands, TraceLinks traces, ClusterStatus status) {
     DomContent download =
         detail.proof() == null
             ? text("")
@@ -49,7 +50,8 @@ public final class FindingDetailPage {
                             .withCondClass(variant.id().equals(detail.finding().id()), "selected")))
                 .withClasses("tabs", "variants"),
         HtmlRenderer.renderContent(
-            FindingReport.createDocument(detail, commands), renderDecisionForm(detail.finding())));
+            FindingReport.createDocument(detail, commands, traces),
+            renderDecisionForm(detail.finding())));
   }
 
   private static DomContent renderDecisionForm(Finding finding) {

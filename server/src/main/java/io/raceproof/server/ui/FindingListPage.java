@@ -94,7 +94,11 @@ public final class FindingListPage {
 
   /** {@code query} is a result of {@link #completeQuery}. {@code anomalies} follow {@code page}. */
   public static String renderPage(
-      FindingQuery query, FindingPage page, FindingPage anomalies, ClusterStatus status) {
+      FindingQuery query,
+      FindingPage page,
+      FindingPage anomalies,
+      ClusterStatus status,
+      List<String> teams) {
     FindingState state = Objects.requireNonNull(query.state());
     FindingKind kind = Objects.requireNonNull(query.kind());
     Section section = Section.of(kind);
@@ -113,7 +117,7 @@ public final class FindingListPage {
         p(section.introduction()),
         PageLayout.renderAlerts(status.alerts()),
         tabs,
-        renderFilters(query, state),
+        renderFilters(query, state, teams),
         page.findings().isEmpty()
             ? (page.matchCount() == 0
                     ? p("No finding matches.")
@@ -144,7 +148,8 @@ public final class FindingListPage {
         renderTable(anomalies.findings(), FindingKind.ANOMALY, "anomalies"));
   }
 
-  private static DomContent renderFilters(FindingQuery query, FindingState state) {
+  private static DomContent renderFilters(
+      FindingQuery query, FindingState state, List<String> teams) {
     return form(
             input().withType("hidden").withName("state").withValue(Json.formatEnum(state)),
             input().withType("hidden").withName("kind").withValue(Labels.formatName(query.kind())),
@@ -153,6 +158,9 @@ public final class FindingListPage {
                 input().withType("search").withName("text").withValue(query.text())),
             label(text("Service"), input().withName("service").withValue(query.service())))
         .condWith(
+            !teams.isEmpty() || !query.owner().isEmpty(),
+            label(text("Team"), renderTeams(teams, query.owner())))
+        .condWith(
             query.kind() == FindingKind.REPORT,
             label(text("Harm"), renderChoice("harm", Harm.values(), query.harm())),
             label(text("Severity"), renderChoice("severity", Severity.values(), query.severity())))
@@ -160,6 +168,20 @@ public final class FindingListPage {
         // A browser would otherwise restore fields that the page does not apply.
         .attr("autocomplete", "off")
         .withAction("/");
+  }
+
+  /** A link may select a team that the catalog does not name. */
+  private static DomContent renderTeams(List<String> teams, String selected) {
+    return select(
+            option("any").withValue(""),
+            each(
+                teams,
+                team ->
+                    option(team).withValue(team).withCondSelected(team.equalsIgnoreCase(selected))))
+        .condWith(
+            !selected.isEmpty() && teams.stream().noneMatch(selected::equalsIgnoreCase),
+            option(selected).withValue(selected).isSelected())
+        .withName("owner");
   }
 
   private static <E extends Enum<E>> DomContent renderChoice(

@@ -124,6 +124,9 @@ class SilenceAnnouncerTest {
         Json.MAPPER.convertValue(
             Map.of("emitters", emitters, "nodes", List.of()), ClusterStatus.class);
     announcer.announceIfDue(
-        new ServerConfiguration.Webhook(url, "", "", Severity.LOW), () -> status, now);
+        new ServerConfiguration.Webhook(url, "", "", Severity.LOW),
+        service -> true,
+        () -> status,
+        now);
   }
 }

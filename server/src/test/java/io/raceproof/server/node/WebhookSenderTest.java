@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.raceproof.protocol.cluster.FindingStore;
+import io.raceproof.protocol.config.Configuration;
 import io.raceproof.protocol.finding.Finding;
 import io.raceproof.protocol.finding.FindingState;
 import io.raceproof.protocol.finding.Severity;
@@ -16,7 +17,6 @@ import io.raceproof.server.testing.SampleReports;
 import io.raceproof.server.testing.StubServer;
 import io.raceproof.server.testing.TestNode;
 import java.io.IOException;
-import java.lang.reflect.Proxy;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -66,18 +66,19 @@ class WebhookSenderTest {
               failure.set(description);
             }
           };
-      WebhookSender sender =
-          new WebhookSender(node.url, state, () -> START.plusSeconds(elapsedSeconds.get()));
+      WebhookRouter router =
+          new WebhookRouter(
+              node.url, state, () -> START.plusSeconds(elapsedSeconds.get()), Runnable::run);
 
-      sender.announceFindings(webhook, node.seeder.store);
-      sender.announceFindings(webhook, node.seeder.store);
+      routeFindings(router, node, webhook);
+      routeFindings(router, node, webhook);
       assertThat(failure).hasValue(permanent ? "HTTP status " + status : "");
 
       elapsedSeconds.set(301);
       responseStatus.set(200);
-      sender.announceFindings(webhook, node.seeder.store);
+      routeFindings(router, node, webhook);
       assertThat(failure).hasValue("HTTP status " + status);
-      sender.announceFindings(webhook, node.seeder.store);
+      routeFindings(router, node, webhook);
       assertThat(failure).hasValue("");
     }
   }
@@ -112,16 +113,7 @@ class WebhookSenderTest {
         SampleReports.createDetail("stock:1")
             .finding()
             .withState(FindingState.BENIGN, "a job repairs it");
-    List<String> calledMethods = new ArrayList<>();
-    FindingStore store =
-        (FindingStore)
-            Proxy.newProxyInstance(
-                getClass().getClassLoader(),
-                new Class<?>[] {FindingStore.class},
-                (proxy, method, arguments) -> {
-                  calledMethods.add(method.getName());
-                  return List.of(withdrawn);
-                });
+    List<Finding> accepted = new ArrayList<>();
     AtomicReference<JsonNode> body = new AtomicReference<>();
     try (StubServer receiver =
         new StubServer(
@@ -132,7 +124,8 @@ class WebhookSenderTest {
       new WebhookSender("http://node", new EmptyWebhookState(), () -> START)
           .announceFindings(
               new ServerConfiguration.Webhook(URI.create(receiver.url), "", "", Severity.LOW),
-              store);
+              List.of(withdrawn),
+              accepted::add);
     }
 
     assertThat(body.get().get("text").asText())
@@ -140,7 +133,7 @@ class WebhookSenderTest {
         .contains("a job repairs it");
     assertThat(body.get().has("finding")).isFalse();
     assertThat(body.get().at("/withdrawn_finding/id").asText()).isEqualTo(withdrawn.id());
-    assertThat(calledMethods).endsWith("markAnnounced");
+    assertThat(accepted).containsExactly(withdrawn);
   }
 
   @Test
@@ -158,11 +151,12 @@ class WebhookSenderTest {
       node.seeder.addReport("stock:1");
       var webhook = new ServerConfiguration.Webhook(URI.create(receiver.url), "", "", Severity.LOW);
 
+      List<Finding> findings = node.seeder.store.listUnannouncedFindings();
       new WebhookSender(node.url, node.seeder.webhookState, () -> START)
-          .announceFindings(webhook, node.seeder.store);
+          .announceFindings(webhook, findings, finding -> {});
       WebhookSender successor =
           new WebhookSender(node.url, node.seeder.webhookState, () -> START.plusSeconds(5));
-      successor.announceFindings(webhook, node.seeder.store);
+      successor.announceFindings(webhook, findings, finding -> {});
 
       assertThat(postCount).hasValue(1);
       URI otherUrl = URI.create(receiver.url + "/other");
@@ -193,17 +187,28 @@ class WebhookSenderTest {
       }
       FindingStore store = node.seeder.store;
       var webhook = new ServerConfiguration.Webhook(URI.create(receiver.url), "", "", Severity.LOW);
-      WebhookSender sender =
-          new WebhookSender(
-              node.url, new EmptyWebhookState(), () -> START.plusMillis(elapsedMillis.get()));
+      WebhookRouter router =
+          new WebhookRouter(
+              node.url,
+              new EmptyWebhookState(),
+              () -> START.plusMillis(elapsedMillis.get()),
+              Runnable::run);
 
       do {
-        sender.announceFindings(webhook, store);
+        routeFindings(router, node, webhook);
       } while (elapsedMillis.addAndGet(500) < 40_000);
 
       assertThat(postMillis)
           .containsExactly(0L, 1000L, expectedResumeMillis, expectedResumeMillis + 1000);
       assertThat(store.listUnannouncedFindings()).isEmpty();
     }
+  }
+
+  private static void routeFindings(
+      WebhookRouter router, TestNode node, ServerConfiguration.Webhook webhook) throws IOException {
+    router.routeFindings(
+        List.of(webhook),
+        new WebhookRouter.Sources(
+            node.seeder.store, node.seeder.status, Configuration.EMPTY, START));
   }
 }

@@ -20,7 +20,8 @@ class ReportFormatTest {
   @Test
   void reportStartsWithTheHarmItsCodeAndItsFix() {
     assertThat(
-            ReportFormat.TEXT.renderReport(SampleReports.createDetail("stock:7"), COMMANDS)
+            ReportFormat.TEXT.renderReport(
+                    SampleReports.createDetail("stock:7"), COMMANDS, TraceLinks.NONE)
                 .split("== Outcomes", 2)[0])
         .containsSubsequence(
             "lost update", "high", "accepted wrongly", "Checkout.java:58", "Use DECRBY.")
@@ -32,7 +33,7 @@ class ReportFormatTest {
     FindingDetail detail =
         SampleReports.createDetail(SampleReports.createProof("stock:7", Severity.HIGH, null));
 
-    assertThat(ReportFormat.TEXT.renderReport(detail, COMMANDS))
+    assertThat(ReportFormat.TEXT.renderReport(detail, COMMANDS, TraceLinks.NONE))
         .containsSubsequence(
             "== Code to change",
             "Stock.java:31",
@@ -45,7 +46,9 @@ class ReportFormatTest {
 
   @Test
   void textShowsTheScheduleInColumnsAndTheOutcomesSideBySide() {
-    assertThat(ReportFormat.TEXT.renderReport(SampleReports.createDetail("stock:7"), COMMANDS))
+    assertThat(
+            ReportFormat.TEXT.renderReport(
+                SampleReports.createDetail("stock:7"), COMMANDS, TraceLinks.NONE))
         .startsWith("stock:7 ended at 9 instead of 7\n")
         .contains("1     [STALE READ] GET stock:7 -> 10\n        inventory Stock.java:31\n")
         .containsPattern("3 {40,}\\[LOST WRITE] SET stock:7 8 -> OK")
@@ -62,13 +65,13 @@ class ReportFormatTest {
     FindingDetail detail =
         SampleReports.createDetail(SampleReports.MARKUP + "\033[2J" + "\uD83D\uDED2".repeat(200));
 
-    assertThat(ReportFormat.TEXT.renderReport(detail, COMMANDS))
+    assertThat(ReportFormat.TEXT.renderReport(detail, COMMANDS, TraceLinks.NONE))
         .doesNotContain("\033")
         .contains("\\u001b[2J");
-    assertThat(ReportFormat.MARKDOWN.renderReport(detail, COMMANDS))
+    assertThat(ReportFormat.MARKDOWN.renderReport(detail, COMMANDS, TraceLinks.NONE))
         .doesNotContain("<img", "[a](b)")
         .contains("\\[a\\](b)\\|\\`c\\`");
-    assertThat(ReportFormat.HTML.renderReport(detail, COMMANDS))
+    assertThat(ReportFormat.HTML.renderReport(detail, COMMANDS, TraceLinks.NONE))
         .doesNotContain("<img", "http://")
         .containsOnlyOnce("https://")
         .contains("--api https://node:7400")
@@ -105,5 +108,15 @@ class ReportFormatTest {
                 .getNamedItem("message")
                 .getNodeValue())
         .startsWith(SampleReports.MARKUP);
+  }
+
+  @Test
+  void everyFormatLinksTheRequestsThatHaveAW3cTraceId() {
+    TraceLinks traces = new TraceLinks("https://traces.example.com/trace/{trace_id}");
+    for (ReportFormat format : ReportFormat.values()) {
+      assertThat(format.renderReport(SampleReports.createDetail("stock:7"), COMMANDS, traces))
+          .containsOnlyOnce("https://traces.example.com/trace/")
+          .contains("/trace/4bf92f3577b34da6a3ce929d0e0e4736");
+    }
   }
 }

@@ -1,0 +1,85 @@
+package io.raceproof.server.config;
+
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+
+/** The objects in some Kubernetes manifests. */
+final class KubernetesObjects {
+  private final List<YamlValue> objects = new ArrayList<>();
+  private final Map<List<String>, YamlValue> objectsByKey = new HashMap<>();
+
+  KubernetesObjects(List<Path> files) {
+    files.stream().flatMap(file -> YamlValue.readDocuments(file).stream()).forEach(this::addObject);
+  }
+
+  List<YamlValue> listObjects() {
+    return objects;
+  }
+
+  static String getKind(YamlValue object) {
+    return object
+        .findText("kind")
+        .orElseThrow(() -> object.createError("expected a Kubernetes object, which has a `kind`"));
+  }
+
+  static String getName(YamlValue object) {
+    return object.findText("metadata", "name").orElse("");
+  }
+
+  static String getNamespace(YamlValue object) {
+    return object.findText("metadata", "namespace").orElse("");
+  }
+
+  /** An object without a namespace gets that of the command that applies it. */
+  Optional<YamlValue> findObject(String kind, String namespace, String name) {
+    return Optional.ofNullable(objectsByKey.get(List.of(kind, namespace, name)))
+        .or(() -> Optional.ofNullable(objectsByKey.get(List.of(kind, "", name))));
+  }
+
+  /** Returns the decoded entries of a ConfigMap or Secret. */
+  static Map<String, String> readData(YamlValue object) {
+    Map<String, String> data = new LinkedHashMap<>();
+    for (String field : List.of("data", "stringData")) {
+      boolean encoded = field.equals("data") && getKind(object).equals("Secret");
+      object
+          .findPath(field)
+          .map(value -> value.asEntries(UnaryOperator.identity()))
+          .orElse(Map.of())
+          .forEach(
+              (key, entry) ->
+                  data.put(key, encoded ? decodeBase64(entry.value()) : entry.value().asRawText()));
+    }
+    return data;
+  }
+
+  private static String decodeBase64(YamlValue value) {
+    try {
+      return new String(
+          Base64.getDecoder().decode(value.asRawText().replaceAll("\\s", "")),
+          StandardCharsets.UTF_8);
+    } catch (IllegalArgumentException e) {
+      throw value.createError("the value is not base64");
+    }
+  }
+
+  private void addObject(YamlValue object) {
+    if (getKind(object).endsWith("List")) {
+      object.listItems("items").forEach(this::indexObject);
+    } else {
+      indexObject(object);
+    }
+  }
+
+  private void indexObject(YamlValue object) {
+    objects.add(object);
+    objectsByKey.put(List.of(getKind(object), getNamespace(object), getName(object)), object);
+  }
+}
