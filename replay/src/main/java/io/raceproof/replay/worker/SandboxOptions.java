@@ -85,10 +85,14 @@ public record SandboxOptions(
   }
 
   long getSlotMemoryBytes() {
-    return Math.max(MIN_SLOT_MEMORY_BYTES, getMemoryBudgetBytes() / slotCount);
+    long budgetBytes = getMemoryBudgetBytes();
+    return Math.max(Math.min(MIN_SLOT_MEMORY_BYTES, budgetBytes), budgetBytes / slotCount);
   }
 
-  /** Half of the memory: the rest is left to the node's other roles. */
+  /**
+   * Half of the machine's memory or of the cgroup's limit: the rest is left to the node's other
+   * roles.
+   */
   private static long getMemoryBudgetBytes() {
     return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
         / 2;
