@@ -108,14 +108,13 @@ final class JobSelector {
 
   void recordVerdict(
       ControllerState state, Job job, Verdict verdict, Duration duration, Instant now) {
-    if (!leases.isLeased(job.id())) {
-      recent.recordStart(state, job);
-    }
+
     recent.recordVerdict(state, job, verdict, duration, now);
   }
 
   /** Follows the end of the job's last lease, or of its backoff. */
   void recordRelease(ControllerState state, Job job, Instant now) {
+    recent.recordRelease(state, job);
     shares.releaseJob(job.id(), now);
     index.updateSites(state, job, now);
   }

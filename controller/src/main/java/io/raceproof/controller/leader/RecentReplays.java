@@ -14,7 +14,9 @@ import io.raceproof.protocol.witness.Witness;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -62,6 +64,10 @@ final class RecentReplays {
   private record ProvenSignature(String id, Instant provenAt) {}
 
   private final RecentCounts counts = new RecentCounts();
+
+  /** The jobs that count as replays although they have no verdict. */
+  private final Set<Long> startedJobIds = new HashSet<>();
+
   private final Map<SitePair, ProvenSignature> provenSignatures = new HashMap<>();
 
   void recordEnqueue(Job job) {
@@ -77,16 +83,25 @@ final class RecentReplays {
 
   /** A replay counts from its start, so that concurrent leases go to different code. */
   void recordStart(ControllerState state, Job job) {
-    addReplays(state, job, 1);
+    if (startedJobIds.add(job.id())) {
+      addReplays(state, job, 1);
+    }
   }
 
-  /** Follows {@link #recordStart} of {@code job}. */
+  /** A replay that ends without a verdict, as when its worker is killed, does not count. */
+  void recordRelease(ControllerState state, Job job) {
+    if (startedJobIds.remove(job.id())) {
+      addReplays(state, job, -1);
+    }
+  }
+
   void recordVerdict(
       ControllerState state, Job job, Verdict verdict, Duration duration, Instant now) {
+    recordRelease(state, job);
     if (verdict instanceof Verdict.Ordered) {
-      addReplays(state, job, -1);
       return;
     }
+    addReplays(state, job, 1);
     SitePair sites = SitePair.of(job);
     addCount(Counter.SITE_PAIR_MILLIS, sites.hashIds(), duration.toMillis());
     addCount(Counter.ENDPOINT_MILLIS, getEndpointPairId(state, job), duration.toMillis());

@@ -1,6 +1,7 @@
 package io.raceproof.controller.state;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.raceproof.controller.blob.BlobId;
 import io.raceproof.protocol.event.KeyPattern;
@@ -81,6 +82,11 @@ public final class Report {
   private boolean proofLost;
   private String rerunNote = "";
   private String lateEvidence = "";
+
+  /** A cache, because each lease needs the hashes of many reports. */
+  @JsonIgnore private @Nullable RedundantProofs redundantProofs;
+
+  private record RedundantProofs(ProofSummary proof, long linesHash, List<Long> hashes) {}
 
   /** The part of the shown proof that stays on the heap. Two blobs hold the rest. */
   public record ProofSummary(
@@ -235,6 +241,15 @@ public final class Report {
     if (fixed || benign || proofLost || linesHash == null) {
       return List.of();
     }
+    if (redundantProofs == null
+        || redundantProofs.linesHash != linesHash
+        || !redundantProofs.proof.equals(proof)) {
+      redundantProofs = new RedundantProofs(proof, linesHash, hashRedundantProofs(linesHash));
+    }
+    return redundantProofs.hashes;
+  }
+
+  private List<Long> hashRedundantProofs(long knownLinesHash) {
     List<Long> hashes = new ArrayList<>();
     Diagnosis shown = proof.diagnosis();
     Assessment assessment = proof.assessment();
@@ -247,13 +262,13 @@ public final class Report {
                 new Diagnosis(shown.harm(), severity, "", List.of(), shown.rootCauses());
             hashes.add(
                 other.hashProof(proof.endpoints(), evidence)
-                    + linesHash
+                    + knownLinesHash
                     + (assessment == null ? 0 : assessment.hashOutcome(strength)));
           }
         }
       }
     }
-    return hashes;
+    return List.copyOf(hashes);
   }
 
   public Collection<String> listContestedKeys() {

@@ -160,6 +160,20 @@ class JobOrderTest {
   }
 
   @Test
+  void jobOfAKilledWorkerRegainsItsPosition() throws IOException {
+    Witness bug = createWitness(1, 1, Anomaly.NONE);
+    leader.submitWitness(bug);
+    for (int signature = 2; signature < 50; signature++) {
+      leader.submitWitness(createWitness(signature, 1, Anomaly.NONE));
+    }
+    assertThat(leader.leaseJob().decodeCandidate().witness()).isEqualTo(bug);
+
+    leader.advanceSeconds(5);
+
+    assertThat(refuteJob()).isEqualTo(bug);
+  }
+
+  @Test
   void workerMostlyGetsItsWarmServiceButNotOnlyThat() throws IOException {
     for (int signature = 1; signature <= 100; signature++) {
       submitJob(
