@@ -256,14 +256,17 @@ public final class SandboxWorker implements AutoCloseable {
         LOGGER.info("job {} will be repeated, because a build changed while it ran", job.jobId());
         return;
       }
-      if (job.bundle() == null && verdict instanceof Verdict.Reproduced reproduced) {
-        fingerprints =
-            new WorkerImages(options.images(), configuration.get().services())
-                .updateFingerprints(fingerprints, builds, candidate, reproduced.proof());
-      }
+      Map<String, Long> ranFingerprints =
+          job.bundle() == null && verdict instanceof Verdict.Reproduced reproduced
+              ? new WorkerImages(options.images(), configuration.get().services())
+                  .updateFingerprints(fingerprints, builds, candidate, reproduced.proof())
+              : fingerprints;
       ReplayInputs inputs =
           new ReplayInputs(
-              settings, candidate.getBuildDigests(), readers.getConsultedReaders(), fingerprints);
+              settings,
+              candidate.getBuildDigests(),
+              readers.getConsultedReaders(),
+              ranFingerprints);
       SchemaChanges changes =
           new SchemaChanges(
               collectors,
