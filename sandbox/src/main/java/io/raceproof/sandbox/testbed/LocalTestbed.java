@@ -56,6 +56,9 @@ public final class LocalTestbed implements Testbed {
   /** The ports on which the catalog's services without a {@code port} turned out to listen. */
   private final Map<String, List<Integer>> detectedPorts = new HashMap<>();
 
+  /** The run's commands by gate id. One that waits for many steps is translated only once. */
+  private final Map<Long, Gate.Command> commandGates = new HashMap<>();
+
   private final HttpTraffic traffic;
   private final Router router;
   private final Stepper stepper;
@@ -307,6 +310,7 @@ public final class LocalTestbed implements Testbed {
     if (perturbation != Perturbation.NONE) {
       stores.shiftClocks(STORE_CLOCK_SHIFT);
     }
+    commandGates.clear();
     run = new RunState(recordedTraces, perturbation, waits::allocateGateId, stores);
     for (Origin origin : origins) {
       ServiceProcess process = pool.getProcess(origin);
@@ -372,8 +376,6 @@ public final class LocalTestbed implements Testbed {
     for (Gate gate : gates) {
       if (gate instanceof Gate.Call call) {
         eventListener.accept(call.event());
-      } else if (gate instanceof Gate.Command command) {
-        eventListener.accept(command.event());
       }
     }
     return gates;
@@ -517,6 +519,13 @@ public final class LocalTestbed implements Testbed {
                     && event.getPath().isInside(path.getPrefix(path.depth() - 1)));
   }
 
+  private Gate.Command createCommandGate(Wait wait) {
+    Event event = run.translateEvent(wait.process(), wait.getEvent());
+    run.getAddresses().checkCommand(event);
+    eventListener.accept(event);
+    return new Gate.Command(wait.gateId(), event);
+  }
+
   private Optional<Gate> toGate(Wait wait) {
     Origin origin = wait.process().getOrigin();
     Wait.Kind kind = wait.getKind();
@@ -539,11 +548,11 @@ public final class LocalTestbed implements Testbed {
               wait.getTimer().path(),
               wait.getDuration()));
     }
-    Event event = run.translateEvent(wait.process(), wait.getEvent());
     if (kind == Wait.Kind.COMMAND) {
-      run.getAddresses().checkCommand(event);
-      return Optional.of(new Gate.Command(wait.gateId(), event));
+      return Optional.of(
+          commandGates.computeIfAbsent(wait.gateId(), id -> createCommandGate(wait)));
     }
+    Event event = run.translateEvent(wait.process(), wait.getEvent());
     return Optional.of(
         kind == Wait.Kind.POLL
             ? new Gate.Poll(wait.gateId(), event)
