@@ -110,7 +110,8 @@ final class HostProcess implements AutoCloseable {
               options.agentJar().toString(),
               temporaryDirectory == null ? PRIVATE_DIRECTORY : temporaryDirectory.toString(),
               options.isolation(),
-              options.getSlotMemoryBytes()));
+              options.getSlotMemoryBytes(),
+              options.getBurstMemoryBytes()));
       pipe.readMessage(HostReply.class);
     } catch (IOException e) {
       close();

@@ -4,6 +4,7 @@ import com.sun.management.OperatingSystemMXBean;
 import io.raceproof.protocol.config.ServiceEntry;
 import io.raceproof.protocol.image.ImageStore;
 import io.raceproof.sandbox.isolation.Isolation;
+import io.raceproof.sandbox.testbed.MachineLoad;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -87,6 +88,17 @@ public record SandboxOptions(
   long getSlotMemoryBytes() {
     long budgetBytes = getMemoryBudgetBytes();
     return Math.max(Math.min(MIN_SLOT_MEMORY_BYTES, budgetBytes), budgetBytes / slotCount);
+  }
+
+  /**
+   * A checkout of dozens of services exceeds a slot's share, and few jobs run all of one. A sandbox
+   * cannot see how much of a container's limit is free, so there it keeps to its share.
+   */
+  long getBurstMemoryBytes() {
+    boolean limitedByContainer = getMemoryBudgetBytes() < MachineLoad.getTotalMemoryBytes() * 0.45;
+    return limitedByContainer
+        ? getSlotMemoryBytes()
+        : Math.max(getSlotMemoryBytes(), getMemoryBudgetBytes() / 2);
   }
 
   /**

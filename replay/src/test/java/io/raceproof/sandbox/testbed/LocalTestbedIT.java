@@ -372,6 +372,20 @@ class LocalTestbedIT {
   }
 
   @Test
+  void assignedProcessesExceedTheMemoryLimitOnlyWhileTheMachineHasMemory() throws IOException {
+    LocalTestbed testbed = TestbedFixture.startRun(1 << 20, FIRST, SECOND).getTestbed();
+    ProcessPool pool = testbed.getProcessPool();
+    testbed.startProcesses(Set.of(FIRST));
+
+    pool.enforceMemoryLimit(/* machineHasSpareMemory= */ true);
+    assertThat(pool.listProcesses(ServiceProcess::isAlive)).containsExactly(pool.getProcess(FIRST));
+
+    pool.enforceMemoryLimit(/* machineHasSpareMemory= */ false);
+    assertThatThrownBy(pool.getProcess(FIRST)::requireAlive)
+        .hasMessageContaining("memory limit of 1 MiB");
+  }
+
+  @Test
   void objectPoolLeavesStepLabelsUnchanged() throws IOException {
     TestbedFixture fixture = TestbedFixture.startRun(FIRST);
     Set<Label> labels = new HashSet<>();

@@ -44,6 +44,7 @@ import java.util.Set;
 final class TestbedFixture {
   static final long START_MICROS = 1_700_000_000_000_000L;
 
+  private static final long BURST_LIMIT_BYTES = 4L << 30;
   private static final Path ROOT = Path.of(System.getProperty("raceproof.root"));
   private static final String AGENT_JAR =
       ROOT.resolve("agent/target/raceproof-agent.jar").toString();
@@ -51,14 +52,19 @@ final class TestbedFixture {
   private final StoreSet stores;
   private final LocalTestbed testbed;
 
-  private TestbedFixture() throws IOException {
+  private TestbedFixture(long memoryLimitBytes) throws IOException {
     Path directory = Files.createTempDirectory("testbed");
     Map<String, ServiceEntry> catalog = createCatalog(directory.toString());
     stores = new StoreSet(new StoreEnvironment(directory, catalog));
     testbed =
         new LocalTestbed(
             new TestbedSettings(
-                catalog, AGENT_JAR, directory.toString(), Isolation.UNSHARE, 4L << 30),
+                catalog,
+                AGENT_JAR,
+                directory.toString(),
+                Isolation.UNSHARE,
+                memoryLimitBytes,
+                BURST_LIMIT_BYTES),
             stores,
             ReaderSource.NONE,
             new BuildSelector(catalog, ImageSource.NONE));
@@ -66,7 +72,11 @@ final class TestbedFixture {
   }
 
   static TestbedFixture startRun(Origin... origins) throws IOException {
-    TestbedFixture fixture = new TestbedFixture();
+    return startRun(BURST_LIMIT_BYTES, origins);
+  }
+
+  static TestbedFixture startRun(long memoryLimitBytes, Origin... origins) throws IOException {
+    TestbedFixture fixture = new TestbedFixture(memoryLimitBytes);
     fixture.testbed.startProcesses(Set.of(origins));
     fixture.beginNextRun();
     return fixture;

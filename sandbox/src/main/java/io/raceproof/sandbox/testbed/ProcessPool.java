@@ -35,6 +35,7 @@ public final class ProcessPool {
   private final ClassSharing sharing;
   private final ServiceLauncher launcher;
   private final long memoryLimitBytes;
+  private final long burstLimitBytes;
 
   /** By process key, least recently assigned first. */
   private final Map<Long, ServiceProcess> processes = new LinkedHashMap<>();
@@ -52,6 +53,7 @@ public final class ProcessPool {
     sharing = new ClassSharing(settings);
     launcher = new ServiceLauncher(settings, sharing);
     memoryLimitBytes = settings.memoryLimitBytes();
+    burstLimitBytes = settings.burstLimitBytes();
   }
 
   public ClassSharing getClassSharing() {
@@ -334,16 +336,22 @@ public final class ProcessPool {
     sharing.enableService(service);
   }
 
-  /** Ends unassigned processes, then the largest one, while the sandbox exceeds its limit. */
-  public synchronized void enforceMemoryLimit() {
-    if (!evictProcesses(0)) {
+  /** Ends unassigned processes, then the largest one, while the sandbox exceeds its limits. */
+  public void enforceMemoryLimit() {
+    enforceMemoryLimit(MachineLoad.hasSpareMemory());
+  }
+
+  synchronized void enforceMemoryLimit(boolean machineHasSpareMemory) {
+    long limitBytes = machineHasSpareMemory ? burstLimitBytes : memoryLimitBytes;
+    if (!evictProcesses(0)
+        && computeFreeBytes(new ProcessMemory()) < memoryLimitBytes - limitBytes) {
       processes.values().stream()
           .max(Comparator.comparingLong(new ProcessMemory()::getBytes))
           .ifPresent(
               process ->
                   process.kill(
                       "was ended because the sandbox exceeded its memory limit of "
-                          + (memoryLimitBytes >> 20)
+                          + (limitBytes >> 20)
                           + " MiB",
                       "lower the service's heap size or `--sandbox-slots`"));
     }

@@ -9,16 +9,18 @@ import java.util.Map;
  *
  * @param scratchDirectory writable, and private to the sandbox
  * @param memoryLimitBytes bound on the resident memory of the sandbox's processes
+ * @param burstLimitBytes the bound for a job's own processes while the machine has memory to spare
  */
 public record TestbedSettings(
     Map<String, ServiceEntry> catalog,
     String agentJar,
     String scratchDirectory,
     Isolation isolation,
-    long memoryLimitBytes) {
+    long memoryLimitBytes,
+    long burstLimitBytes) {
   public TestbedSettings withCatalog(Map<String, ServiceEntry> replacement) {
     return new TestbedSettings(
-        replacement, agentJar, scratchDirectory, isolation, memoryLimitBytes);
+        replacement, agentJar, scratchDirectory, isolation, memoryLimitBytes, burstLimitBytes);
   }
 
   /** Whether the sandbox has its own network and PID namespaces. */
