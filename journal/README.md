@@ -66,6 +66,8 @@ Each entry records one design decision or measurement: the problem, the options 
 - [Quiescence and virtual time](sandbox-quiescence.md)
 - [Sandbox speed](sandbox-speed.md)
 - [Fewer runs for a verdict](fewer-runs.md)
+- [Cheap steps, runs and starts](cheap-steps.md)
+- [Redeploying into a running sandbox](sandbox-redeployment.md)
 - [Services as deployed](services-as-deployed.md)
 - [Seeding a private Redis from a recording](redis-seeding.md)
 - [Seeding a private database](sql-seeding.md)
