@@ -138,6 +138,28 @@ final class EmitterTimeline {
         : rosterEntry.applySignOfLife(sealMicros);
   }
 
+  /**
+   * Whether the cheap evidence of a healthy emitter shows that {@link #listDefects} from {@code
+   * fromMicros} has none that starts before {@code throughMicros}.
+   */
+  boolean isCertainlyComplete(long fromMicros, long throughMicros) {
+    ReceivedBatches.Run run = batches.findOnlyRun();
+    if (run == null || !batches.getLateBatches().isEmpty() || !gaps.getDefects().isEmpty()) {
+      return false;
+    }
+    Seal seal = run.last().header().seal();
+    for (Seal.InFlightAccess access : seal.inFlight()) {
+      if (access.startMicros() < throughMicros) {
+        return false;
+      }
+    }
+    return seal.throughMicros() >= throughMicros
+        && (run.first().header().createdMicros() < fromMicros
+            || (run.first().getSequence() == 0
+                && batches.getLateThroughMicros(run.first())
+                    < getStartMicros(run.first().getSealMicros())));
+  }
+
   List<WindowDefect> listDefects(long fromMicros) {
     DefectList defects = new DefectList();
     Seal seal = new Seal(getStartMicros(0), List.of(), false);

@@ -64,6 +64,11 @@ final class ReceivedBatches {
     return lateBatches.values();
   }
 
+  /** Returns null unless there is exactly one run. */
+  @Nullable Run findOnlyRun() {
+    return runs.size() == 1 ? runs.get(runs.firstKey()) : null;
+  }
+
   @Nullable BatchReceipt findLatest() {
     return runs.isEmpty() ? null : runs.lastEntry().getValue().last;
   }

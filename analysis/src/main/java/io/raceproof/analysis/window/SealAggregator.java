@@ -98,9 +98,11 @@ public final class SealAggregator {
               true));
     }
     for (EmitterTimeline timeline : timelines.values()) {
-      timeline.listDefects(fromMicros).stream()
-          .filter(defect -> defect.startMicros() < throughMicros)
-          .forEach(defects::add);
+      if (!timeline.isCertainlyComplete(fromMicros, throughMicros)) {
+        timeline.listDefects(fromMicros).stream()
+            .filter(defect -> defect.startMicros() < throughMicros)
+            .forEach(defects::add);
+      }
     }
     return new Coverage(
         fromMicros, throughMicros, DefectList.compactDefects(defects, MAX_DEFECT_COUNT));

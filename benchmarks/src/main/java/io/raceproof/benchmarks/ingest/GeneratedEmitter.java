@@ -13,12 +13,14 @@ import io.raceproof.benchmarks.traffic.BatchCycle;
 import io.raceproof.collector.io.DataTls;
 import io.raceproof.collector.io.FrameReader;
 import io.raceproof.protocol.batch.BatchId;
+import io.raceproof.protocol.codec.ByteReader;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.wire.FrameCodec;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.TreeSet;
@@ -177,9 +179,12 @@ final class GeneratedEmitter {
     }
 
     @Override
-    protected void handleBody(byte[] body) {
+    protected void handleBody(ByteReader body) {
       waitingSinceNanos = System.nanoTime();
-      BatchTarget.Reply reply = run.target.readReply(body);
+      BatchTarget.Reply reply =
+          run.target.readReply(
+              Arrays.copyOfRange(
+                  body.array(), body.position(), body.position() + body.remaining()));
       if (reply.kind() == BatchTarget.Reply.Kind.OTHER || !inFlight.remove(reply.sequence())) {
         return;
       }

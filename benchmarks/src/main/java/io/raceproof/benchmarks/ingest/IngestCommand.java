@@ -34,6 +34,8 @@ public final class IngestCommand implements Callable<Integer> {
       RaceproofResult raceproof,
       LoadRun.@Nullable Measurement kafka) {}
 
+  record KafkaResult(@Nullable Long kafkaEventsPerCpuSecond, LoadRun.Measurement kafka) {}
+
   /** The collectors' figures, and the counts that show whether their answers were right. */
   record RaceproofResult(
       LoadRun.Measurement measurement,
@@ -80,6 +82,9 @@ public final class IngestCommand implements Callable<Integer> {
   @Option(names = "--no-kafka", description = "Measures only the collectors.")
   boolean skipsKafka;
 
+  @Option(names = "--only-kafka", description = "Measures only Kafka.")
+  boolean skipsCollectors;
+
   @Mixin KafkaCluster.Options kafkaOptions = new KafkaCluster.Options();
 
   @Mixin ClusterOptions clusterOptions = new ClusterOptions();
@@ -94,6 +99,9 @@ public final class IngestCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--emitters, --emitter-rate, --seconds and --kafka-partitions must be positive, and --warm-up-seconds not negative");
     }
+    if (skipsCollectors && (skipsKafka || !clusterOptions.isLocal())) {
+      throw new IllegalArgumentException("--only-kafka excludes --no-kafka and --collectors");
+    }
     if (latePercent < 0 || latePercent > 100) {
       throw new IllegalArgumentException(
           "--late-percent must be from 0 to 100, found " + latePercent);
@@ -105,6 +113,11 @@ public final class IngestCommand implements Callable<Integer> {
     List<BatchCycle> cycles =
         Traffic.createCycles(
             benchOptions.getSeed(), emitterCount, emitterCount * emitterRate, latePercent);
+    if (skipsCollectors) {
+      LoadRun.Measurement kafka = measureKafka(cycles);
+      benchOptions.printResult(new KafkaResult(kafka.getEventsPerCpuSecond(), kafka));
+      return 0;
+    }
     boolean local = clusterOptions.isLocal();
     RaceproofResult raceproof;
     try (JavaProcesses processes = clusterOptions.createNodeProcesses()) {

@@ -3,6 +3,8 @@ package io.raceproof.collector.io;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.util.concurrent.FastThreadLocal;
+import io.raceproof.protocol.codec.ByteReader;
 import io.raceproof.protocol.codec.FormatException;
 import io.raceproof.protocol.wire.FrameCodec;
 import java.nio.ByteBuffer;
@@ -16,6 +18,15 @@ public abstract class FrameReader extends SimpleChannelInboundHandler<ByteBuf> {
   /** The size up to which a frame's buffer is allocated at once. */
   static final int SMALL_FRAME_BYTES = 64 << 10;
 
+  /** Stays in the processor's cache, where a new array for each frame would be a cache miss. */
+  private static final FastThreadLocal<byte[]> SHARED_BUFFERS =
+      new FastThreadLocal<>() {
+        @Override
+        protected byte[] initialValue() {
+          return new byte[SMALL_FRAME_BYTES];
+        }
+      };
+
   private final byte[] prefix = new byte[FrameCodec.LENGTH_BYTES];
   private byte[] target = prefix;
   private int targetLength = prefix.length;
@@ -24,7 +35,8 @@ public abstract class FrameReader extends SimpleChannelInboundHandler<ByteBuf> {
   /** Returns the limit on the next frame's body. */
   protected abstract int getMaxBodyBytes();
 
-  protected abstract void handleBody(byte[] body);
+  /** The array behind {@code body} may be reused after this call. */
+  protected abstract void handleBody(ByteReader body);
 
   /** Returns the size of the current frame's buffer. */
   protected final int getBufferBytes() {
@@ -51,12 +63,18 @@ public abstract class FrameReader extends SimpleChannelInboundHandler<ByteBuf> {
           throw new FormatException(
               "frame length " + length + " is not between 1 and " + getMaxBodyBytes());
         }
-        targetLength = length;
-        target = new byte[Math.min(length, Math.max(SMALL_FRAME_BYTES, input.readableBytes()))];
+        if (length <= Math.min(SMALL_FRAME_BYTES, input.readableBytes())) {
+          byte[] buffer = SHARED_BUFFERS.get();
+          input.readBytes(buffer, 0, length);
+          handleBody(new ByteReader(buffer, 0, length));
+        } else {
+          targetLength = length;
+          target = new byte[Math.min(length, Math.max(SMALL_FRAME_BYTES, input.readableBytes()))];
+        }
       } else {
         target = prefix;
         targetLength = prefix.length;
-        handleBody(filled);
+        handleBody(new ByteReader(filled, 0, filled.length));
       }
     }
   }

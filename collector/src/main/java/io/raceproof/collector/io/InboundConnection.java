@@ -59,12 +59,11 @@ final class InboundConnection extends FrameReader implements EmitterLink {
   }
 
   @Override
-  protected void handleBody(byte[] body) {
-    ByteReader reader = new ByteReader(body, 0, body.length);
+  protected void handleBody(ByteReader reader) {
     if (peer != null) {
       network.recordContact(peer);
       node.handleMessage(peer, PeerCodec.readMessage(reader));
-    } else if (body[0] == PeerHello.TYPE_CODE) {
+    } else if (reader.array()[reader.position()] == PeerHello.TYPE_CODE) {
       acceptPeer(PeerHello.readFrom(reader));
     } else {
       Frame frame = FrameCodec.decodeBody(reader);

@@ -30,26 +30,33 @@ record LogRecord(long receivedMicros, Bytes batch) {
   private static final int LENGTH_OFFSET = 8;
   private static final int TIME_OFFSET = 12;
 
-  /** Returns the record at {@code offset}, or null if it is torn, corrupt or of another version. */
+  /** Returns the record at {@code offset}, or null unless it {@link #isIntact}. */
   static @Nullable LogRecord decodeRecord(byte[] bytes, int offset) {
+    if (!isIntact(bytes, offset)) {
+      return null;
+    }
     ByteBuffer buffer = ByteBuffer.wrap(bytes);
-    int available = bytes.length - offset - HEADER_BYTES;
-    if (available < 0 || buffer.getInt(offset) != MARKER) {
-      return null;
-    }
-    int length = buffer.getInt(offset + LENGTH_OFFSET);
-    if (length < 0 || length > available) {
-      return null;
-    }
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes, offset + LENGTH_OFFSET, HEADER_BYTES - LENGTH_OFFSET + length);
-    if ((int) checksum.getValue() != buffer.getInt(offset + CHECKSUM_OFFSET)) {
-      return null;
-    }
+    int start = offset + HEADER_BYTES;
     return new LogRecord(
         buffer.getLong(offset + TIME_OFFSET),
         Bytes.wrap(
-            Arrays.copyOfRange(bytes, offset + HEADER_BYTES, offset + HEADER_BYTES + length)));
+            Arrays.copyOfRange(bytes, start, start + buffer.getInt(offset + LENGTH_OFFSET))));
+  }
+
+  /** Returns false if the record at {@code offset} is torn, corrupt or of another version. */
+  static boolean isIntact(byte[] bytes, int offset) {
+    ByteBuffer buffer = ByteBuffer.wrap(bytes);
+    int available = bytes.length - offset - HEADER_BYTES;
+    if (available < 0 || buffer.getInt(offset) != MARKER) {
+      return false;
+    }
+    int length = buffer.getInt(offset + LENGTH_OFFSET);
+    if (length < 0 || length > available) {
+      return false;
+    }
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, offset + LENGTH_OFFSET, HEADER_BYTES - LENGTH_OFFSET + length);
+    return (int) checksum.getValue() == buffer.getInt(offset + CHECKSUM_OFFSET);
   }
 
   int getLength() {

@@ -121,7 +121,7 @@ public final class LogScrubber {
           disk.readUncached(
               first.segmentId, first.offset, last.offset + last.getLength() - first.offset);
       return run.stream()
-          .filter(entry -> LogRecord.decodeRecord(bytes, entry.offset - first.offset) == null)
+          .filter(entry -> !LogRecord.isIntact(bytes, entry.offset - first.offset))
           .toList();
     } catch (IOException e) {
       if (run.size() == 1) {

@@ -4,6 +4,7 @@ import io.raceproof.protocol.clock.Label;
 import io.raceproof.protocol.codec.ByteReader;
 import io.raceproof.protocol.codec.ByteWriter;
 import io.raceproof.protocol.codec.Dictionary;
+import java.util.Objects;
 import java.util.function.LongPredicate;
 import java.util.function.ObjLongConsumer;
 import java.util.function.ToLongFunction;
@@ -117,7 +118,7 @@ public final class EventCodec {
   }
 
   public Event readNext(ByteReader metadata, ByteReader content) {
-    return readBody(readHead(metadata), metadata, content);
+    return Objects.requireNonNull(readNextOfTraces(metadata, content, traceId -> true));
   }
 
   /**
@@ -126,21 +127,28 @@ public final class EventCodec {
    */
   public @Nullable Event readNextOfTraces(
       ByteReader metadata, ByteReader content, LongPredicate traceFilter) {
-    Head head = readHead(metadata);
-    if (traceFilter.test(head.position.traceId())) {
+    EventKind kind = metadata.readEnum(KINDS);
+    Origin origin = origins.readValue(metadata);
+    Site site = sites.readValue(metadata);
+    long traceId = traceIdReader.applyAsLong(metadata);
+    if (traceFilter.test(traceId)) {
+      Head head =
+          new Head(
+              kind, origin, site, readPosition(traceId, metadata), taskStates.readValue(metadata));
       return readBody(head, metadata, content);
     }
+    skipPosition(metadata);
+    taskStates.readValue(metadata);
     skipBody(metadata, content);
     return null;
   }
 
-  private Head readHead(ByteReader metadata) {
-    return new Head(
-        metadata.readEnum(KINDS),
-        origins.readValue(metadata),
-        sites.readValue(metadata),
-        readPosition(metadata),
-        taskStates.readValue(metadata));
+  /** Consumes what {@link #readPosition} does. */
+  private void skipPosition(ByteReader reader) {
+    Label.skipEncoded(reader);
+    previousStartMicros += reader.readSignedVarLong();
+    reader.readVarLong();
+    reader.readVarLong();
   }
 
   /** Consumes what {@link #readBody} does. */
@@ -152,8 +160,8 @@ public final class EventCodec {
     for (int count = accessCount; count > 0; count--) {
       names.readValue(metadata);
       metadata.readEnum(ACCESS_TYPES);
-      ValueSummary.readFrom(metadata);
-      ValueSummary.readFrom(metadata);
+      ValueSummary.skipEncoded(metadata);
+      ValueSummary.skipEncoded(metadata);
     }
     metadata.skipBytes(metadata.readCount() * 2 * Long.BYTES);
     // The request, the response, the seed hints, and each access's key and field.
@@ -196,8 +204,7 @@ public final class EventCodec {
     previousStartMicros = position.startMicros();
   }
 
-  private Position readPosition(ByteReader reader) {
-    long traceId = traceIdReader.applyAsLong(reader);
+  private Position readPosition(long traceId, ByteReader reader) {
     Label label = Label.readFrom(reader);
     long start = previousStartMicros + reader.readSignedVarLong();
     previousStartMicros = start;
