@@ -11,7 +11,6 @@ import static io.raceproof.analysis.shard.PackedAccesses.WORD_COUNT;
 import io.raceproof.analysis.shard.PackedAccesses.Flag;
 import io.raceproof.protocol.batch.AccessRecord;
 import io.raceproof.protocol.clock.Label;
-import io.raceproof.protocol.codec.ByteReader;
 import io.raceproof.protocol.event.ValueSummary;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -32,27 +31,28 @@ final class AccessLog {
   static final int CHUNK_ENTRY_COUNT = 1 << CHUNK_SHIFT;
 
   /** The intrusive lists that run through the entries. Each link is an int32 distance. */
-  enum Link {
+  record Link(int offset) {
     /** All accesses to one key. */
-    PREVIOUS_ON_KEY(0),
+    static final Link PREVIOUS_ON_KEY = new Link(0);
+
     /** The accesses of one trace to one key. */
-    PREVIOUS_IN_TRACE(1),
-    NEXT_IN_TRACE(2),
+    static final Link PREVIOUS_IN_TRACE = new Link(1);
+
+    static final Link NEXT_IN_TRACE = new Link(2);
+
     /** All writes to one key. */
-    PREVIOUS_WRITE(3),
-    NEXT_WRITE(4),
+    static final Link PREVIOUS_WRITE = new Link(3);
+
+    static final Link NEXT_WRITE = new Link(4);
+
     /** The pruned reads, or writes, of one key. */
-    OLDER_ON_KEY(5),
+    static final Link OLDER_ON_KEY = new Link(5);
+
     /** The pruned reads, or writes, of one field. */
-    OLDER_ON_FIELD(6),
+    static final Link OLDER_ON_FIELD = new Link(6);
+
     /** An earlier access to the key, with none of the {@link SeparateChecks} between the two. */
-    SKIP_TO_CHECK(7);
-
-    private final int offset;
-
-    Link(int offset) {
-      this.offset = offset;
-    }
+    static final Link SKIP_TO_CHECK = new Link(7);
   }
 
   private static final int FIXED_LINK_COUNT = 4;
@@ -121,7 +121,7 @@ final class AccessLog {
     PackedAccesses accesses = getAccesses(index);
     accesses.addCopy(source, sourceSlot);
     int ringSlot = getRingSlot(index);
-    long endMicros = getEndMicros(index);
+    long endMicros = source.getEndMicros(sourceSlot);
     maxEndMicros[ringSlot] = Math.max(maxEndMicros[ringSlot], endMicros);
     latestMicros = Math.max(latestMicros, Math.max(endMicros, getTraceStartMicros(index)));
     reachedMicros[ringSlot] = latestMicros;
@@ -190,17 +190,16 @@ final class AccessLog {
 
   /** Returns the causal order of two entries of one trace. */
   Label.Order compareLabels(long index, long otherIndex) {
-    Label.Order order = Label.compareInTask(openLabel(index), openLabel(otherIndex));
-    if (order != null && getEmitterDigest(index) != getEmitterDigest(otherIndex)) {
-      // A task runs in one process, so these are two requests with one copied context.
-      return Label.Order.CONCURRENT;
-    }
-    if (order != null) {
-      return order;
-    }
-    Label label = Label.readFrom(openLabel(index));
-    Label other = Label.readFrom(openLabel(otherIndex));
-    order = label.compareCausally(other);
+    PackedAccesses accesses = getAccesses(index);
+    PackedAccesses otherAccesses = getAccesses(otherIndex);
+    Label.Order order = accesses.compareInTask(getSlot(index), otherAccesses, getSlot(otherIndex));
+    return order != null ? order : compareAcrossTasks(index, otherIndex);
+  }
+
+  private Label.Order compareAcrossTasks(long index, long otherIndex) {
+    Label label = getAccesses(index).getLabel(getSlot(index));
+    Label other = getAccesses(otherIndex).getLabel(getSlot(otherIndex));
+    Label.Order order = label.compareCausally(other);
     if (order != Label.Order.CONCURRENT) {
       return order;
     }
@@ -236,16 +235,16 @@ final class AccessLog {
   }
 
   boolean hasFlag(long index, Flag flag) {
-    return (getWord(index, DATA_AND_STATE) & flag.mask) != 0;
+    return (getWord(index, DATA_AND_STATE) & flag.mask()) != 0;
   }
 
   void setFlag(long index, Flag flag) {
-    chunkWords[getRingSlot(index)][getSlot(index) * WORD_COUNT + DATA_AND_STATE] |= flag.mask;
+    chunkWords[getRingSlot(index)][getSlot(index) * WORD_COUNT + DATA_AND_STATE] |= flag.mask();
   }
 
   void updateFlag(long index, Flag flag, boolean present) {
     long state = getWord(index, DATA_AND_STATE);
-    setWord(index, DATA_AND_STATE, present ? state | flag.mask : state & ~flag.mask);
+    setWord(index, DATA_AND_STATE, present ? state | flag.mask() : state & ~flag.mask());
   }
 
   /** Sets {@code flag} if it is {@code present} or the entry at {@code previousIndex} has it. */
@@ -447,10 +446,6 @@ final class AccessLog {
         chunkWords[oldSlot] = NO_WORDS;
       }
     }
-  }
-
-  private ByteReader openLabel(long index) {
-    return getAccesses(index).openLabel(getSlot(index));
   }
 
   private long getWord(long index, int offset) {

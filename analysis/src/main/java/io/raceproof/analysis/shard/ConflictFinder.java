@@ -148,7 +148,7 @@ final class ConflictFinder {
   }
 
   private ListHeads getHeads(AccessLog.Link link) {
-    return link == AccessLog.Link.OLDER_ON_KEY ? keyHeads : fieldHeads;
+    return link.equals(AccessLog.Link.OLDER_ON_KEY) ? keyHeads : fieldHeads;
   }
 
   private void pairAccess(ParticipantCursor cursor) {
@@ -186,7 +186,7 @@ final class ConflictFinder {
 
   private long getListId(long index, AccessLog.Link link, boolean writes) {
     long resourceHash =
-        link == AccessLog.Link.OLDER_ON_KEY
+        link.equals(AccessLog.Link.OLDER_ON_KEY)
             ? Hashing.mixBits(log.getKeyHash(index))
             : Hashing.combineHashes(log.getKeyHash(index), log.getFieldHash(index));
     return writes ? resourceHash | 1 : resourceHash & ~1L;
@@ -209,7 +209,8 @@ final class ConflictFinder {
     long horizonStartMicros = position.endMicros() - horizonMicros;
     long fromMicros = filter.findScanStart(current.index());
     // Two field accesses meet in the field's lists instead.
-    boolean wholeKeyOnly = link == AccessLog.Link.OLDER_ON_KEY && current.access().fieldHash() != 0;
+    boolean wholeKeyOnly =
+        link.equals(AccessLog.Link.OLDER_ON_KEY) && current.access().fieldHash() != 0;
     variants.clear();
     long newerIndex = AccessLog.NONE;
     for (long index = getHeads(link).getHead(listId);

@@ -4,9 +4,11 @@ import io.raceproof.protocol.batch.AccessRecord;
 import io.raceproof.protocol.batch.AccessView;
 import io.raceproof.protocol.clock.Label;
 import io.raceproof.protocol.codec.ByteReader;
+import io.raceproof.protocol.codec.Varints;
 import io.raceproof.protocol.event.Position;
 import io.raceproof.protocol.event.ValueSummary;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A growable list of accesses in two primitive arrays, which the garbage collector never scans.
@@ -42,45 +44,52 @@ final class PackedAccesses {
   private static final int DATA_HEADER_BYTES = 3;
   private static final int EMITTER_DIGEST_MASK = 0x7fff;
 
-  /** One bit of an access's state. */
-  enum Flag {
-    WRITE(0),
-    HAS_FIELD(1),
+  /** One bit of an access's state. The compiler folds the field of a record, but not of an enum. */
+  record Flag(int mask) {
+    static final Flag WRITE = new Flag(1 << 0);
+
+    static final Flag HAS_FIELD = new Flag(1 << 1);
+
     /** The observed value is a probe's result, and the value before is unknown. */
-    PRE_IMAGE(2),
+    static final Flag PRE_IMAGE = new Flag(1 << 2);
+
     /** The value after equals the observed value. */
-    UNCHANGED(3),
-    INDETERMINATE(4),
+    static final Flag UNCHANGED = new Flag(1 << 3);
+
+    static final Flag INDETERMINATE = new Flag(1 << 4);
+
     /** The value before is absent. */
-    FOUND_ABSENT(5),
+    static final Flag FOUND_ABSENT = new Flag(1 << 5);
+
     /** It arrived too late for the analysis of the previous access to its key. */
-    OUT_OF_ORDER(6),
+    static final Flag OUT_OF_ORDER = new Flag(1 << 6);
+
     /** The first pass found a conflict when it paired this access. */
-    COUNTED(7),
+    static final Flag COUNTED = new Flag(1 << 7);
+
     /** The ordered pass needs it only as a partner of later accesses. */
-    PARTNER_ONLY(8),
+    static final Flag PARTNER_ONLY = new Flag(1 << 8);
+
     /** Its trace has had concurrent accesses to the key. */
-    TRACE_FORKED(9),
+    static final Flag TRACE_FORKED = new Flag(1 << 9);
+
     /** Its trace has written the key. */
-    TRACE_WROTE(10),
+    static final Flag TRACE_WROTE = new Flag(1 << 10);
 
     // A copy starts without the remaining flags. Each of the next two implies its key's newer ones.
     /** This or an earlier access to its key is out of order. */
-    KEY_DISORDERED(11),
-    /** This or an earlier access to its key is a write. */
-    KEY_WRITTEN(12),
+    static final Flag KEY_DISORDERED = new Flag(1 << 11);
+
+    /** This or an earlier access to its key is a write. A key's first entry may lack it. */
+    static final Flag KEY_WRITTEN = new Flag(1 << 12);
 
     // Work that is done only for contended keys. Each implies its key's older ones.
-    INDEXED_BY_TRACE(13),
-    IN_PRUNED_LISTS(14),
+    static final Flag INDEXED_BY_TRACE = new Flag(1 << 13);
+
+    static final Flag IN_PRUNED_LISTS = new Flag(1 << 14);
+
     /** The ordered pass has a copy. */
-    COPIED(15);
-
-    final int mask;
-
-    Flag(int bitIndex) {
-      mask = 1 << bitIndex;
-    }
+    static final Flag COPIED = new Flag(1 << 15);
   }
 
   private static final int COPIED_FLAGS_MASK = Flag.KEY_DISORDERED.mask - 1;
@@ -158,7 +167,7 @@ final class PackedAccesses {
         operation.type,
         new Position(
             getWord(slot, TRACE_ID),
-            Label.readFrom(openLabel(slot)),
+            getLabel(slot),
             endMicros - (getWord(slot, AGE_AND_OPERATION) >> Integer.SIZE),
             getStartMicros(slot),
             endMicros),
@@ -207,12 +216,12 @@ final class PackedAccesses {
 
   int getFieldHash(int slot) {
     return hasFlag(slot, Flag.HAS_FIELD)
-        ? openData(getDataOffset(slot) + DATA_HEADER_BYTES).readInt()
+        ? ByteReader.decodeInt(data, getDataOffset(slot) + DATA_HEADER_BYTES)
         : 0;
   }
 
   long getStartMicros(int slot) {
-    return getEndMicros(slot) - openResult(slot).readSignedVarLong();
+    return getEndMicros(slot) - Varints.decodeSigned(data, getDurationOffset(slot));
   }
 
   ValueSummary getBefore(int slot) {
@@ -221,32 +230,43 @@ final class PackedAccesses {
 
   /** See {@link AccessView#getObserved}. */
   ValueSummary getObserved(int slot) {
-    ByteReader reader = openResult(slot);
-    reader.readVarLong();
-    return ValueSummary.readFrom(reader);
+    return ValueSummary.decodeAt(data, Varints.findEnd(data, getDurationOffset(slot), data.length));
   }
 
   ValueSummary getAfter(int slot) {
-    ByteReader reader = openResult(slot);
-    reader.readVarLong();
-    if (!hasFlag(slot, Flag.UNCHANGED)) {
-      ValueSummary.skipEncoded(reader);
-    }
-    return ValueSummary.readFrom(reader);
+    int offset = Varints.findEnd(data, getDurationOffset(slot), data.length);
+    return ValueSummary.decodeAt(
+        data,
+        hasFlag(slot, Flag.UNCHANGED)
+            ? offset
+            : ValueSummary.findEncodedEnd(data, offset, data.length));
   }
 
-  ByteReader openLabel(int slot) {
+  Label getLabel(int slot) {
+    int offset = getLabelOffset(slot);
+    return Label.readFrom(new ByteReader(data, offset, data.length - offset));
+  }
+
+  /** See {@link Label#compareInTask}. */
+  Label.@Nullable Order compareInTask(int slot, PackedAccesses other, int otherSlot) {
+    Label.Order order =
+        Label.compareInTask(
+            data, getLabelOffset(slot), other.data, other.getLabelOffset(otherSlot));
+    // A task runs in one process, so two emitters show two requests with one copied context.
+    return order != null && getEmitterDigest(slot) != other.getEmitterDigest(otherSlot)
+        ? Label.Order.CONCURRENT
+        : order;
+  }
+
+  private int getLabelOffset(int slot) {
     int offset = getDataOffset(slot);
-    return openData(offset + data[offset + LABEL_POINTER_OFFSET]);
+    return offset + data[offset + LABEL_POINTER_OFFSET];
   }
 
-  private ByteReader openResult(int slot) {
-    int fieldBytes = hasFlag(slot, Flag.HAS_FIELD) ? Integer.BYTES : 0;
-    return openData(getDataOffset(slot) + DATA_HEADER_BYTES + fieldBytes);
-  }
-
-  private ByteReader openData(int offset) {
-    return new ByteReader(data, offset, data.length - offset);
+  private int getDurationOffset(int slot) {
+    return getDataOffset(slot)
+        + DATA_HEADER_BYTES
+        + (hasFlag(slot, Flag.HAS_FIELD) ? Integer.BYTES : 0);
   }
 
   private boolean hasFlag(int slot, Flag flag) {

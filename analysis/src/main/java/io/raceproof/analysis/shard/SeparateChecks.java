@@ -44,7 +44,6 @@ final class SeparateChecks {
   void findConflict(ParticipantCursor cursor, WitnessSelector selector) {
     long index = cursor.getIndex();
     SiteOperation operation = log.getOperation(index);
-    walkBudget = Math.min(MAX_WALK_BUDGET, walkBudget + WALK_BUDGET_PER_ACCESS);
     if (operation.type == AccessType.READ
         || log.getLink(index, AccessLog.Link.PREVIOUS_WRITE) == AccessLog.NONE
         || !(operation.trySample(log.getEndMicros(index), orderedPass) || crossesZero(index))) {
@@ -75,6 +74,11 @@ final class SeparateChecks {
           kind == ValueKind.OTHER ? ValueKind.of(log.getBefore(checkIndex), -1, -1) : kind,
           0);
     }
+  }
+
+  /** Call it for every access. */
+  void refillBudget() {
+    walkBudget = Math.min(MAX_WALK_BUDGET, walkBudget + WALK_BUDGET_PER_ACCESS);
   }
 
   void resetBudget() {

@@ -194,6 +194,9 @@ final class ShardPass {
     for (long index = fromIndex; index < log.getNextIndex(); index++) {
       hotKeys.countAccess(index);
       long previousIndex = log.getLink(index, Link.PREVIOUS_ON_KEY);
+      if (previousIndex == NONE && !isOrderedPass()) {
+        continue;
+      }
       if (isOutOfOrder(index, previousIndex)
           || isOutOfOrder(index, findPairedInTrace(index))
           || (isOrderedPass() && log.hasFlag(index, Flag.OUT_OF_ORDER))) {
@@ -203,7 +206,11 @@ final class ShardPass {
       }
       log.inheritFlag(
           index, previousIndex, Flag.KEY_DISORDERED, log.hasFlag(index, Flag.OUT_OF_ORDER));
-      log.inheritFlag(index, previousIndex, Flag.KEY_WRITTEN, log.isWrite(index));
+      log.inheritFlag(
+          index,
+          previousIndex,
+          Flag.KEY_WRITTEN,
+          log.isWrite(index) || (previousIndex != NONE && log.isWrite(previousIndex)));
     }
     while (log.getSize() > MAX_LOG_SIZE
         || (log.getSize() > MIN_LOG_SIZE && getBytes() > memoryBytes)) {
@@ -288,6 +295,10 @@ final class ShardPass {
           .recordPath(cursor.getPathId(), log.getTraceId(index), log.getEndMicros(index));
     }
     boundaries.observeAccess(cursor);
+    separateChecks.refillBudget();
+    if (!log.hasLink(index, Link.PREVIOUS_ON_KEY) && !log.hasFlag(index, Flag.OUT_OF_ORDER)) {
+      return;
+    }
     finder.findConflicts(cursor);
     separateChecks.findConflict(cursor, selector);
     if (orderedPass != null) {

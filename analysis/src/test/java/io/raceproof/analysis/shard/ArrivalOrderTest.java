@@ -256,6 +256,18 @@ class ArrivalOrderTest {
     assertThat(history.occurrenceCount).isEqualTo(1);
   }
 
+  @Test
+  void keyThatIsOnlyReadCostsNoCopyWhenItsReadsAreLate() {
+    AccessHistory small = new AccessHistory(4 << 20);
+    for (long millis = 0; millis < 30_000; millis++) {
+      small.startRequest(KEY, millis).addRead(millis, 1);
+    }
+
+    small.runShardWithDelays(access -> access.position().traceId() % 20 == 0 ? 5000 : 0);
+
+    assertThat(small.shard.getEvictedThroughMicros()).isZero();
+  }
+
   /** Such a witness lies in incomplete windows, but without it there would be no finding. */
   @ParameterizedTest
   @EnumSource(names = {"WRITE", "INCREMENT"})

@@ -484,6 +484,23 @@ class ResourceShardTest {
     assertThat(small.shard.getEvictedThroughMicros() != 0).isEqualTo(expectedEviction);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1", "1000000"})
+  void budgetOf100BytesPerAccessEvictsNothing(long keyCount) {
+    int requestCount = 100_000;
+    AccessHistory sized = new AccessHistory(100L * 2 * requestCount);
+    for (long count = 0; count < requestCount; count++) {
+      long millis = count / 2;
+      Request request = sized.startRequest(count % keyCount, millis);
+      request.addRead(millis, 5);
+      request.addIncrement(millis + 1, 5, 4);
+    }
+
+    sized.runShardWithDelays(access -> 0);
+
+    assertThat(sized.shard.getEvictedThroughMicros()).isZero();
+  }
+
   @Test
   void smallerMemoryBudgetEvictsAccesses() {
     for (long key = 1; key <= 20_000; key++) {

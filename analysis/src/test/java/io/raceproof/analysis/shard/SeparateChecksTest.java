@@ -41,6 +41,19 @@ class SeparateChecksTest {
   }
 
   @Test
+  void namesTheChecksBehindMoreSalesThanOneSearchMayWalk() {
+    List<Long> checks = List.of(addCheck(1, 10, 1), addCheck(1, 20, 1));
+    for (int sale = 0; sale < 20_000; sale++) {
+      addDecrement(1, 100 + sale, 19_999 - sale);
+    }
+
+    assertThat(history.runShard())
+        .filteredOn(witness -> witness.endMicros() >= AccessHistory.toMicros(20_099))
+        .isNotEmpty()
+        .allSatisfy(witness -> assertThat(witness.relatedTraceIds()).containsAll(checks));
+  }
+
+  @Test
   void ignoresWorkflowsThatDoNotOverlap() {
     addCheck(1, 100, 2);
     addDecrement(1, 200, 2);

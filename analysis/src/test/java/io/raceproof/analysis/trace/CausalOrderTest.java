@@ -7,6 +7,7 @@ import io.raceproof.protocol.clock.Label;
 import io.raceproof.protocol.clock.StepPath;
 import io.raceproof.protocol.codec.ByteReader;
 import io.raceproof.protocol.codec.ByteWriter;
+import io.raceproof.protocol.codec.Bytes;
 import java.util.function.BiPredicate;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -48,14 +49,14 @@ class CausalOrderTest {
   void encodedLabelsAreSkippedAndComparedLikeDecodedOnes(@ForAll long seed) {
     RandomExecution execution = new RandomExecution(seed, true, 0);
     for (Step step : execution.steps) {
-      ByteReader reader = encodeLabel(step);
+      ByteReader reader = new ByteReader(Bytes.wrap(encodeLabel(step)));
       Label.skipEncoded(reader);
       assertThat(reader.remaining()).isZero();
     }
     assertAllPairs(
         execution,
         (first, second) ->
-            Label.compareInTask(encodeLabel(first), encodeLabel(second))
+            Label.compareInTask(encodeLabel(first), 0, encodeLabel(second), 0)
                 == (getTaskPath(first).equals(getTaskPath(second))
                     ? first.label().compareCausally(second.label())
                     : null));
@@ -65,10 +66,10 @@ class CausalOrderTest {
     return step.label().path().getPrefix(step.label().path().depth() - 1);
   }
 
-  private static ByteReader encodeLabel(Step step) {
+  private static byte[] encodeLabel(Step step) {
     ByteWriter writer = new ByteWriter(16);
     step.label().writeTo(writer);
-    return new ByteReader(writer.toBytes());
+    return writer.toBytes().unwrap();
   }
 
   private static void assertSoundAndCompletedByJoins(RandomExecution execution) {

@@ -1,21 +1,27 @@
 package io.raceproof.protocol.batch;
 
-import io.raceproof.protocol.codec.ByteReader;
 import io.raceproof.protocol.codec.FormatException;
-import java.nio.ByteBuffer;
+import io.raceproof.protocol.codec.Varints;
 import java.util.function.LongPredicate;
 
 /** Iterates over a batch's accesses. Not thread-safe. */
 public final class AccessCursor {
-  private final BatchSections sections;
   private final AccessView access = new AccessView();
-  private final ByteReader reader;
+  private final long[] keyHashes;
+  private final long[] traceIds;
+  private final AccessSite[] sites;
+  private final byte[] array;
+  private final int limit;
+  private int position;
   private long startMicros;
 
   public AccessCursor(BatchSections sections) {
-    this.sections = sections;
-    ByteBuffer accesses = sections.accesses();
-    reader = new ByteReader(accesses.array(), accesses.arrayOffset(), accesses.limit());
+    keyHashes = sections.keyHashes();
+    traceIds = sections.traceIds();
+    sites = sections.sites().toArray(new AccessSite[0]);
+    array = sections.accesses().array();
+    position = sections.accesses().arrayOffset();
+    limit = position + sections.accesses().limit();
     startMicros = sections.baseMicros();
   }
 
@@ -28,18 +34,22 @@ public final class AccessCursor {
 
   /** Skips the accesses whose key hash {@code keyFilter} rejects, without decoding their tails. */
   public boolean moveToNext(LongPredicate keyFilter) {
-    while (reader.remaining() > 0) {
-      startMicros += reader.readSignedVarLong();
-      long keyHash = sections.keyHashes()[reader.readIndex(sections.keyHashes().length)];
-      int siteIndex = reader.readIndex(sections.sites().size());
-      int traceIndex = reader.readIndex(sections.traceIds().length);
+    while (position < limit) {
+      int keyOffset = Varints.findEnd(array, position, limit);
+      int siteOffset = Varints.findEnd(array, keyOffset, limit);
+      int traceOffset = Varints.findEnd(array, siteOffset, limit);
+      int lengthOffset = Varints.findEnd(array, traceOffset, limit);
+      int tailOffset = Varints.findEnd(array, lengthOffset, limit);
+      startMicros += Varints.decodeSigned(array, position);
+      position = tailOffset + Varints.decodeIndex(array, lengthOffset, limit - tailOffset + 1);
+      long keyHash = keyHashes[Varints.decodeIndex(array, keyOffset, keyHashes.length)];
+      int siteIndex = Varints.decodeIndex(array, siteOffset, sites.length);
+      int traceIndex = Varints.decodeIndex(array, traceOffset, traceIds.length);
       if (keyFilter.test(keyHash)) {
-        access.setHead(
-            keyHash, sections.sites().get(siteIndex), sections.traceIds()[traceIndex], startMicros);
-        access.readTail(reader.readSection());
+        access.setHead(keyHash, sites[siteIndex], traceIds[traceIndex], startMicros);
+        access.readTail(array, tailOffset, position);
         return true;
       }
-      reader.skipBytes(reader.readVarInt());
     }
     return false;
   }

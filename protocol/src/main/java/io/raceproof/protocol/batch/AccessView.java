@@ -5,6 +5,7 @@ import io.raceproof.protocol.codec.ByteReader;
 import io.raceproof.protocol.codec.ByteWriter;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.codec.FormatException;
+import io.raceproof.protocol.codec.Varints;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Position;
 import io.raceproof.protocol.event.ValueSummary;
@@ -60,7 +61,7 @@ public final class AccessView {
         access.site(),
         access.position().traceId(),
         access.position().startMicros());
-    view.readTail(new ByteReader(tail.toBytes()));
+    view.readTail(tail.array(), 0, tail.length());
     return view;
   }
 
@@ -71,7 +72,8 @@ public final class AccessView {
         AccessSite.readFrom(reader, Batch.FORMAT_VERSION),
         reader.readLong(),
         reader.readLong());
-    readTail(reader);
+    readTail(reader.array(), reader.position(), reader.position() + reader.remaining());
+    reader.skipBytes(tailLength);
   }
 
   /** Writes the self-contained form that collectors exchange. */
@@ -166,7 +168,7 @@ public final class AccessView {
 
   /** Returns the value before, or else the pre-image. */
   public ValueSummary getObserved() {
-    return readValue(observedOffset);
+    return ValueSummary.decodeAt(array, observedOffset);
   }
 
   /** Returns the kind of {@link #getObserved} without decoding the value. */
@@ -180,7 +182,7 @@ public final class AccessView {
   }
 
   public ValueSummary getAfter() {
-    return readValue(afterOffset);
+    return ValueSummary.decodeAt(array, afterOffset);
   }
 
   public boolean isIndeterminate() {
@@ -194,32 +196,35 @@ public final class AccessView {
     startMicros = newStartMicros;
   }
 
-  void readTail(ByteReader reader) {
-    array = reader.array();
-    tailOffset = reader.position();
-    flags = reader.readByte();
-    if ((flags & TYPE_MASK) >= TYPES.length) {
-      throw new FormatException("unknown AccessType code " + (flags & TYPE_MASK));
+  /** Reads the tail at {@code offset}, which must end by {@code limit}. */
+  void readTail(byte[] source, int offset, int limit) {
+    int newFlags = offset < limit ? Byte.toUnsignedInt(source[offset]) : 0;
+    if ((newFlags & TYPE_MASK) >= TYPES.length) {
+      throw new FormatException("unknown AccessType code " + (newFlags & TYPE_MASK));
     }
-    fieldHash = (flags & FIELD_FLAG) != 0 ? reader.readInt() : 0;
-    labelOffset = reader.position();
-    Label.skipEncoded(reader);
-    labelLength = reader.position() - labelOffset;
-    traceStartMicros = startMicros - reader.readSignedVarLong();
-    durationOffset = reader.position();
-    endMicros = startMicros + reader.readSignedVarLong();
-    observedOffset = reader.position();
-    ValueSummary.skipEncoded(reader);
-    afterOffset = observedOffset;
-    if (!isUnchanged()) {
-      afterOffset = reader.position();
-      ValueSummary.skipEncoded(reader);
+    boolean hasField = (newFlags & FIELD_FLAG) != 0;
+    int label = offset + (hasField ? 1 + Integer.BYTES : 1);
+    int age = Label.findEncodedEnd(source, label, limit);
+    int duration = Varints.findEnd(source, age, limit);
+    int observed = Varints.findEnd(source, duration, limit);
+    int end = ValueSummary.findEncodedEnd(source, observed, limit);
+    afterOffset = observed;
+    if ((newFlags & UNCHANGED_FLAG) == 0) {
+      afterOffset = end;
+      end = ValueSummary.findEncodedEnd(source, end, limit);
     }
-    tailLength = reader.position() - tailOffset;
-  }
 
-  private ValueSummary readValue(int offset) {
-    return ValueSummary.readFrom(new ByteReader(array, offset, tailOffset + tailLength - offset));
+    array = source;
+    flags = newFlags;
+    fieldHash = hasField ? ByteReader.decodeInt(source, offset + 1) : 0;
+    traceStartMicros = startMicros - Varints.decodeSigned(source, age);
+    endMicros = startMicros + Varints.decodeSigned(source, duration);
+    tailOffset = offset;
+    tailLength = end - offset;
+    labelOffset = label;
+    labelLength = age - label;
+    durationOffset = duration;
+    observedOffset = observed;
   }
 
   @SuppressWarnings("EnumOrdinal")

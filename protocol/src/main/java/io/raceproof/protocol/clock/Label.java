@@ -3,6 +3,7 @@ package io.raceproof.protocol.clock;
 import io.raceproof.protocol.codec.ByteReader;
 import io.raceproof.protocol.codec.ByteWriter;
 import io.raceproof.protocol.codec.FormatException;
+import io.raceproof.protocol.codec.Varints;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -51,19 +52,45 @@ public record Label(StepPath path, List<StepPath> unjoined, boolean inexact) {
     }
   }
 
-  /** Returns the order of two encoded labels if they are steps of one task, and otherwise null. */
-  public static @Nullable Order compareInTask(ByteReader first, ByteReader second) {
-    int depth = first.readVarInt();
-    if (depth == 0 || depth != second.readVarInt()) {
-      return null;
-    }
-    for (int index = 1; index < depth; index++) {
-      if (first.readVarLong() != second.readVarLong()) {
-        return null;
+  /** As {@link #skipEncoded}, and returns the offset after the label. */
+  public static int findEncodedEnd(byte[] array, int offset, int limit) {
+    // Most labels have one byte for the depth and for each step, and no unjoined branch.
+    int lastOffset = offset < limit && array[offset] >= 0 ? offset + array[offset] + 1 : limit;
+    if (lastOffset < limit && (array[lastOffset] & ~1) == 0) {
+      int stepOffset = offset + 1;
+      while (stepOffset < lastOffset && array[stepOffset] >= 0) {
+        stepOffset++;
+      }
+      if (stepOffset == lastOffset) {
+        return lastOffset + 1;
       }
     }
-    int step = StepPath.readStep(first);
-    int otherStep = StepPath.readStep(second);
+    ByteReader reader = new ByteReader(array, Math.min(offset, limit), Math.max(0, limit - offset));
+    skipEncoded(reader);
+    return reader.position();
+  }
+
+  /**
+   * Returns the order of two valid encoded labels if they are steps of one task, and otherwise
+   * null.
+   */
+  public static @Nullable Order compareInTask(
+      byte[] first, int firstOffset, byte[] second, int secondOffset) {
+    // The depth and all steps but the last must be equal. A varint's last byte is not negative.
+    long depth = Varints.decodeUnsigned(first, firstOffset);
+    int length = 0;
+    for (long count = 0; count < depth; length++) {
+      if (first[firstOffset + length] != second[secondOffset + length]) {
+        return null;
+      }
+      count += first[firstOffset + length] >= 0 ? 1 : 0;
+    }
+    if (depth == 0) {
+      return null;
+    }
+    int step = StepPath.decodeStep((int) Varints.decodeUnsigned(first, firstOffset + length));
+    int otherStep =
+        StepPath.decodeStep((int) Varints.decodeUnsigned(second, secondOffset + length));
     if (step == otherStep) {
       return Order.SAME_STEP;
     }

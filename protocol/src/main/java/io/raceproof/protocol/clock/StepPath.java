@@ -84,7 +84,10 @@ public final class StepPath implements Comparable<StepPath> {
   }
 
   static int readStep(ByteReader reader) {
-    int code = reader.readVarInt();
+    return decodeStep(reader.readVarInt());
+  }
+
+  static int decodeStep(int code) {
     return code == 0 ? DETACHED_STEP : code - 1;
   }
 

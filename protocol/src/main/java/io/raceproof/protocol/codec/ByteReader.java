@@ -44,7 +44,11 @@ public final class ByteReader {
   }
 
   public int readInt() {
-    return (int) INT_VIEW.get(array, skipBytes(Integer.BYTES));
+    return decodeInt(array, skipBytes(Integer.BYTES));
+  }
+
+  public static int decodeInt(byte[] array, int offset) {
+    return (int) INT_VIEW.get(array, offset);
   }
 
   public long readLong() {
@@ -52,25 +56,9 @@ public final class ByteReader {
   }
 
   public long readVarLong() {
-    return position < limit && array[position] >= 0 ? array[position++] : readMultiByteVarLong();
-  }
-
-  private long readMultiByteVarLong() {
-    long value = 0;
     int offset = position;
-    for (int shift = 0; shift < Long.SIZE; shift += 7) {
-      if (offset == limit) {
-        position = offset;
-        requireRemaining(1);
-      }
-      int next = array[offset++];
-      value |= (long) (next & 0x7f) << shift;
-      if (next >= 0) {
-        position = offset;
-        return value;
-      }
-    }
-    throw new FormatException("varint before offset " + offset + " is longer than 10 bytes");
+    position = Varints.findEnd(array, offset, limit);
+    return Varints.decodeUnsigned(array, offset);
   }
 
   public long readSignedVarLong() {
@@ -99,7 +87,7 @@ public final class ByteReader {
   public int readIndex(int size) {
     int index = readVarInt();
     if (index >= size) {
-      throw new FormatException("index " + index + " exceeds a table of " + size + " entries");
+      throw Varints.createIndexError(index, size);
     }
     return index;
   }
@@ -159,13 +147,18 @@ public final class ByteReader {
 
   private void requireRemaining(int count) {
     if (count < 0 || count > remaining()) {
-      throw new FormatException(
-          "truncated input: expected "
-              + count
-              + " bytes at offset "
-              + position
-              + ", found "
-              + remaining());
+      throw createTruncationError(count);
     }
+  }
+
+  /** A method of its own keeps {@link #requireRemaining} small enough to be inlined. */
+  private FormatException createTruncationError(int count) {
+    return new FormatException(
+        "truncated input: expected "
+            + count
+            + " bytes at offset "
+            + position
+            + ", found "
+            + remaining());
   }
 }

@@ -3,7 +3,9 @@ package io.raceproof.protocol.event;
 import io.raceproof.protocol.codec.ByteReader;
 import io.raceproof.protocol.codec.ByteWriter;
 import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.codec.FormatException;
 import io.raceproof.protocol.codec.Hashing;
+import io.raceproof.protocol.codec.Varints;
 
 /**
  * A fixed-size summary of a stored value. Equal values have equal summaries.
@@ -71,13 +73,36 @@ public record ValueSummary(Kind kind, int digest, long number) {
 
   /** Accepts exactly what {@link #readFrom} does, without allocating. */
   public static void skipEncoded(ByteReader reader) {
-    Kind kind = reader.readEnum(KINDS);
+    int offset = reader.position();
+    reader.skipBytes(findEncodedEnd(reader.array(), offset, offset + reader.remaining()) - offset);
+  }
+
+  /** As {@link #skipEncoded}, and returns the offset after the value. */
+  public static int findEncodedEnd(byte[] array, int offset, int limit) {
+    if (offset < limit && array[offset] >= 0 && array[offset] < KINDS.length) {
+      Kind kind = KINDS[array[offset]];
+      int end = offset + (kind == Kind.DOCUMENT || kind == Kind.OPAQUE ? 1 + Integer.BYTES : 1);
+      if (kind == Kind.DOCUMENT || kind == Kind.NUMBER) {
+        return Varints.findEnd(array, end, limit);
+      } else if (end <= limit) {
+        return end;
+      }
+    }
+    throw new FormatException(
+        "the value at offset " + offset + " is truncated or of no known kind");
+  }
+
+  /** Decodes a value that {@link #findEncodedEnd} has accepted. */
+  public static ValueSummary decodeAt(byte[] array, int offset) {
+    Kind kind = KINDS[array[offset]];
+    int digest = 0;
+    int numberOffset = offset + 1;
     if (kind == Kind.DOCUMENT || kind == Kind.OPAQUE) {
-      reader.skipBytes(Integer.BYTES);
+      digest = ByteReader.decodeInt(array, numberOffset);
+      numberOffset += Integer.BYTES;
     }
-    if (kind == Kind.DOCUMENT || kind == Kind.NUMBER) {
-      reader.readVarLong();
-    }
+    boolean numeric = kind == Kind.DOCUMENT || kind == Kind.NUMBER;
+    return new ValueSummary(kind, digest, numeric ? Varints.decodeSigned(array, numberOffset) : 0);
   }
 
   public void writeTo(ByteWriter writer) {
