@@ -46,6 +46,7 @@ Each entry records one design decision or measurement: the problem, the options 
 - [Evidence of death](evidence-of-death.md)
 - [Reader examples](reader-examples.md)
 - [Collector cost](collector-performance.md)
+- [Shard layout and the collector's threads](shard-layout.md)
 
 ## Controller
 

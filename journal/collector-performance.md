@@ -4,7 +4,7 @@
 
 The target is 1 million events per CPU-second, and twice Kafka storing the same batches. The first is met only in the steady state, and
 **the second is not met.** [docs/collector.md](../docs/collector.md#cost) has the current figures. The first round of tuning ended at
-380,000 with default JVM options, and [the second](#second-round) redesigned the shard.
+380,000 with default JVM options, and [the second](#second-round) redesigned the shard. [The third](shard-layout.md) has its own entry.
 
 The first round's runs are `bin/bench ingest` on a 32-core AMD EPYC virtual machine: 3 server processes, 500 connections, 1 million events/s,
 25 s of warm-up and 12 s measured, unless noted. CPU is the server processes' user and system time, without the controllers.

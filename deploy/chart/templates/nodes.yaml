@@ -43,10 +43,20 @@ spec:
       {{- include "raceproof.podSettings" $scope | nindent 6 }}
       affinity:
         podAntiAffinity:
+          {{- if eq $component "controller" }}
           requiredDuringSchedulingIgnoredDuringExecution:
             - topologyKey: kubernetes.io/hostname
               labelSelector:
                 matchLabels: {{- include "raceproof.labels" $scope | nindent 18 }}
+          {{- else }}
+          # A collector uses about two cores, so a larger machine runs several, in one failure domain.
+          preferredDuringSchedulingIgnoredDuringExecution:
+            - weight: 100
+              podAffinityTerm:
+                topologyKey: kubernetes.io/hostname
+                labelSelector:
+                  matchLabels: {{- include "raceproof.labels" $scope | nindent 20 }}
+          {{- end }}
       # The downward API does not expose a machine's labels. Only this container gets a token.
       initContainers:
         - name: read-zone

@@ -1,0 +1,87 @@
+# Shard layout and the collector's threads
+
+## Problem
+
+Fixes for missed races had halved the collectors' speed: 497,000, 317,000 and 647,000 events per CPU-second at `3e4ec1ee`, against Kafka's
+826,000, 577,000 and 731,000. An access took 140 to 170 bytes, and one thread did everything. One long advance of a shard therefore blocked heartbeats,
+and the resulting ejection started a rebuild.
+
+The targets were twice Kafka, 100 bytes per retained access, and three times the capacity on four times the cores. **The first is missed:** the result is
+[1.25 to 1.63 times Kafka](../docs/collector.md#cost). The second is met, and several processes per machine replace the third.
+
+## Roofline
+
+The [earlier estimate](collector-performance.md#second-round) is 0.33 µs per event: 0.23 for TCP and wake-ups, 0.09 for the log and 0.01 for the shard.
+Its shard term counts only memory traffic, and is too low. Merely parsing an access with local variables takes 29 ns on this processor, an access is parsed
+twice and stored twice, and its probe of a 110 MB table costs 50 to 100 ns. That gives about 250 ns per access, so 0.08 µs per event and 0.40 in all.
+Twice Kafka is 0.7 to 0.8 µs. The result is 1.0 to 1.16.
+
+| Thread, in the three final runs | Milliseconds per second, for 1 million events/s |
+|---|---|
+| Sockets, replication, shuffle | 419 to 441 |
+| Shards | 275 to 324 |
+| Compilation, still after 140 s | 91 to 166 |
+| Log | 64 to 166 |
+| Lookups and submission, which come in waves | Under 12, to 239 |
+| Garbage collection; scrubber | 23 to 42; 19 to 27 |
+
+These are 8 s samples inside the measured 15 s.
+
+## Changes
+
+A first profile of the whole process had 24% in `SeparateChecks` and 14% in `ValueExplainer`. Both followed one link per cache miss through hot keys,
+found nothing, and so used their whole budgets every second.
+
+One shard got a third of the benchmark's traffic for 100 simulated seconds, in a single-threaded program. Figures are nanoseconds of thread time per access
+for its advances, on a machine with a load average near 18. The four versions ran at the same time on four cores, once each. Cores differed by up to 20%.
+
+| Version, cumulative | Timely | 5% late | Bytes per access: timely, late |
+|---|---|---|---|
+| Before | 3,097 | 3,840 | 138, 148 |
+| Packed entries, 8-byte index slots, variants on demand, no ordered pass for keys that are only read | 2,800 | 2,431 | 84, 85 |
+| Skip links to the previous check | 1,372 | 1,482 | 82, 86 |
+| A quota of steps per site for unexplained values | 664 | 712 | 84, 86 |
+
+| Further change | Its own gain |
+|---|---|
+| Parse at offsets instead of through a reader; link and flag constants as records, whose fields the compiler folds | Split, intake and advance together: 939 to 858 ns, with both versions sharing one core |
+| Transparent huge pages | Advance: 746 to 651 ns in the steady state, with a 64 MiB young generation too. A whole cluster beside two others, while its heap grew: 627,000 without and 591,000 with them, although the two main threads fell from 1,049 to 828 ms. Kept for the steady state, on weak evidence |
+| Frames parsed from a shared buffer; no objects for skipped events or scrubbed records; no defect list for a healthy emitter | Not measured alone. Each was 1 to 2% of a profile |
+
+**Equivalence.** Every version published the same numbers of witnesses, classes and occurrences: 9,574, 334 and 18,951, or 10,701, 332 and 18,652 with late accesses.
+`PruningTest` and `ArrivalOrderTest` compare the classes with all pairs, and `AccessStorageTest` compares the log and its indexes with maps. No stored or
+transmitted format changed.
+
+Two behaviors differ. A search for checks now reaches past 16,384 accesses, through the links of earlier searches. A site whose search for an
+explanation took 32,768 steps waits two minutes for its next one, where it used to take the budget of all other sites.
+
+## What failed
+
+| Attempt | Result |
+|---|---|
+| Decode varints without branches, skip labels by words, and pair entries grouped by shape | No gain: 1,027 against 1,016 ns, and 1,229 against 1,074 with the nodes' options. The guess was that mispredicted branches explain the flat profile |
+| The smaller layout, as a gain in speed | Almost none without late accesses. The time was in the two walks |
+| Default inlining limits | 895 to 830 ns. Not adopted: the limits save 13 s of compilation in a cold start |
+| Three clusters at once on one machine, to compare options sooner | Each ran at about two thirds of its speed alone, and Kafka fell behind. Only runs alone are published |
+
+| Not built | Why |
+|---|---|
+| One pass | Only keys with a write and a late access enter the ordered pass now. With 5% late accesses, it adds 7% to an advance |
+| A cold store for keys of one request, outside the log | Path examples and value ranges learn from those requests, so they would need a second mechanism. By the profile it saves up to 40% of the shards' time, or 12% in all. It is the largest gain left |
+| A log indexed by partition | A batch has 170 accesses for 512 partitions, so only a second copy in partition order would help, for a third more writes |
+| Polling the sockets every 10 ms | It would add that delay to clock probes, as in the earlier round |
+
+## Threads
+
+| Design | Capacity on 8 cores, relative to one collector on 2 |
+|---|---|
+| Shards on any number of threads | At most 1.2 to 1.35 |
+| Four collectors | Up to 4. From 4 to 32 collectors, [each carried the same rate](../docs/performance.md#generated-load), for half as much CPU again per event |
+
+These are derived from the thread times above, and **neither was measured on 8 cores**. Two cores carry 1.7 to 2.0 million events/s. The thread with the sockets and the
+state machines takes 0.43 µs per event, so it saturates at 2.3 million whatever the shards do. Three times the capacity would need it below 0.17 µs, with
+sockets, checksums and the shuffle on further threads, and a hand-off for each batch. One collector would then write 500 MB/s to one volume, four times what the
+two-core test machines' disks take. Separate processes have their own volumes, and a crash moves fewer partitions.
+
+So the shards got one thread, which is about as busy as the first, and the chart lets Kubernetes run several collectors on a machine. A round is confirmed only after the shards' thread has
+taken it in, so slow analysis still shows as lag, and the senders' rounds in flight bound its queue.
