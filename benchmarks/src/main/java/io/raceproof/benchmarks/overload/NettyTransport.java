@@ -118,9 +118,9 @@ final class NettyTransport implements Transport {
     }
 
     @Override
-    protected void handleBody(byte[] body) {
+    protected void handleBody(ByteReader body) {
       if (channel != null && channel.equals(source)) {
-        onFrame.accept(FrameCodec.decodeBody(new ByteReader(body, 0, body.length)));
+        onFrame.accept(FrameCodec.decodeBody(body));
       }
     }
 
