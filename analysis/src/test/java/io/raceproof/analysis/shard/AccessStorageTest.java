@@ -22,6 +22,7 @@ import net.jqwik.api.Property;
 /** Compares the packed log and its indexes with lists and maps of objects. */
 class AccessStorageTest {
   private static final int ACCESS_COUNT = 8 * AccessLog.CHUNK_ENTRY_COUNT;
+  private static final List<AccessType> TYPES = List.of(AccessType.values());
   private static final List<Link> LINKS =
       List.of(
           Link.PREVIOUS_ON_KEY,
@@ -117,7 +118,7 @@ class AccessStorageTest {
         keyHash,
         random.nextBoolean() ? 0 : random.nextInt(),
         new AccessSite(siteId, (int) siteId, 7, 0, false, false),
-        AccessType.values()[random.nextInt(AccessType.values().length)],
+        TYPES.get(random.nextInt(TYPES.size())),
         new Position(
             random.nextLong(),
             new Label(path, unjoined, random.nextBoolean()),
