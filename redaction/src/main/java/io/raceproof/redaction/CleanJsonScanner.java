@@ -26,6 +26,13 @@ final class CleanJsonScanner {
   private final byte[] text;
   private final int end;
   private final int[] containerStarts = new int[DocumentVisitor.MAX_SKIPPED_DEPTH];
+
+  /** By depth: the end of the open container's last complete child, or 0. */
+  private final int[] childEnds = new int[DocumentVisitor.MAX_SKIPPED_DEPTH + 1];
+
+  /** The count of {@link #containerStarts} that were open where the latest scan stopped. */
+  private int stoppedDepth;
+
   private SecretFilter filter = SecretFilter.EMPTY;
   private int repetitionCheckCount;
 
@@ -41,10 +48,27 @@ final class CleanJsonScanner {
     return text == otherText && end == otherEnd;
   }
 
-  /** As {@link DocumentVisitor#skipChildren}. It has no recursion, so that its code stays small. */
+  /** As {@link DocumentVisitor#skipChildren}. */
   int skipChildren(int start, boolean named) {
-    filter = document.credentials.getFilter();
-    int skippedEnd = start;
+    SecretFilter currentFilter = document.credentials.getFilter();
+    // The parser descends into the containers in which the latest scan stopped.
+    for (int depth = 0; depth < stoppedDepth && filter == currentFilter; depth++) {
+      if (start > containerStarts[depth]
+          && Ascii.skipWhitespace(text, containerStarts[depth] + 1, start) == start) {
+        return Math.max(start, childEnds[depth + 1]);
+      }
+    }
+    filter = currentFilter;
+    childEnds[0] = start;
+    stoppedDepth = scanChildren(start, named);
+    return childEnds[0];
+  }
+
+  /**
+   * Fills {@link #childEnds}, and returns the depth at which it stopped. It has no recursion, so
+   * that its code stays small.
+   */
+  private int scanChildren(int start, boolean named) {
     int depth = 0;
     // Bit 0 is set in an object. The higher bits describe the enclosing containers.
     int namedBits = named ? 1 : 0;
@@ -60,13 +84,13 @@ final class CleanJsonScanner {
           index = skipWhitespace(index);
           int nameEnd = findNameEnd(index);
           if (nameEnd < 0) {
-            return skippedEnd;
+            return depth;
           }
           name = names.classifySuccessor(name, text, index + 1, nameEnd);
           index = skipWhitespace(nameEnd + 1) + 1;
         }
         if (!name.neutral) {
-          return skippedEnd;
+          return depth;
         }
         label = name.label;
       }
@@ -80,11 +104,12 @@ final class CleanJsonScanner {
       } else if (first != '{' && first != '[') {
         index = Ascii.isDigit(first) || first == '-' ? skipNumber(index) : skipConstant(index);
       } else if (label || depth == containerStarts.length) {
-        return skippedEnd;
+        return depth;
       } else {
         int containerEnd = skipKnownContainer(index);
         if (containerEnd < 0) {
           containerStarts[depth++] = index;
+          childEnds[depth] = 0;
           namedBits = namedBits << 1 | (first == '{' ? 1 : 0);
           continue;
         }
@@ -99,12 +124,13 @@ final class CleanJsonScanner {
           next = getByte(index);
         }
         if (next == ',') {
-          skippedEnd = depth == 0 ? valueEnd : skippedEnd;
+          childEnds[depth] = valueEnd;
           break;
         } else if (next != ((namedBits & 1) != 0 ? '}' : ']')) {
-          return skippedEnd;
+          return depth;
         } else if (depth == 0) {
-          return valueEnd;
+          childEnds[0] = valueEnd;
+          return 0;
         }
         namedBits >>= 1;
         if (++index - containerStarts[--depth] > text.length / 2) {

@@ -176,9 +176,12 @@ public final class Redactor {
     } else if (WireField.parseMessage(Bytes.wrap(message)) == null) {
       return schema.types().isEmpty() ? redactValue(message) : null;
     }
+    DocumentRedaction redaction = startRedaction(tokenizer);
+    if (forEntry) {
+      redaction.setCleanContainers(cleanContainers);
+    }
     byte[] redacted =
-        new ProtobufFormat(schema, resolver, startRedaction(tokenizer))
-            .visitDocument(message, 0, message.length);
+        new ProtobufFormat(schema, resolver, redaction).visitDocument(message, 0, message.length);
     return redacted == null ? message : redacted;
   }
 

@@ -54,13 +54,20 @@ final class MessageType {
       return;
     }
     try (InputStream stream = marshaller.stream(message)) {
-      // The first read of a Protocol Buffers stream serializes the whole message to an array.
+      // The first read of a Protocol Buffers stream serializes the whole message.
       if (stream.available() > BodyCapture.MAX_BYTES) {
         discardMessage(body);
         return;
       }
-      byte[] content = stream.readNBytes(BodyCapture.MAX_BYTES + 1);
-      body.append(content, 0, content.length);
+      // Given room for all of it, such a stream serializes without an array of its own.
+      byte[] content = new byte[stream.available()];
+      body.append(content, 0, stream.readNBytes(content, 0, content.length));
+      int nextByte = stream.read();
+      if (nextByte >= 0) {
+        body.append(new byte[] {(byte) nextByte}, 0, 1);
+        byte[] rest = stream.readNBytes(BodyCapture.MAX_BYTES);
+        body.append(rest, 0, rest.length);
+      }
       body.markEnd();
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);

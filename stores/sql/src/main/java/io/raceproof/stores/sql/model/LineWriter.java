@@ -10,7 +10,8 @@ import java.util.List;
 final class LineWriter {
   static final char ESCAPE = 0x1b;
   static final char FIRST_TYPE_TAG = '!';
-  private final StringBuilder output = new StringBuilder(128);
+  private static final int INITIAL_CAPACITY = 256;
+  private final StringBuilder output = new StringBuilder(INITIAL_CAPACITY);
 
   LineWriter writeFields(Object... fields) {
     for (Object field : fields) {
@@ -39,6 +40,10 @@ final class LineWriter {
   }
 
   private void appendField(String text) {
+    // Otherwise the separator after a long text would double the buffer.
+    if (text.length() > INITIAL_CAPACITY) {
+      output.ensureCapacity(output.length() + text.length() + INITIAL_CAPACITY);
+    }
     if (text.indexOf('\t') < 0 && text.indexOf('\n') < 0 && text.indexOf(ESCAPE) < 0) {
       output.append(text).append('\t');
       return;
