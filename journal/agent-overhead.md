@@ -203,3 +203,74 @@ to store its first identity hash. With a hash field, `tryReserveBytes` fell from
 paying once the budget iterated over them, so that code is deleted.
 
 Half of OpenTelemetry is about 39 µs, which is less than the emitter's threads alone. Flat encoding and flat per-request state are still not built.
+
+## A benchmark with error bars
+
+The benchmark had one process for each variant, let the load share the service's CPUs, and stated no error. It now has two processes for each,
+shuffles their turns, discards the first two pinned rounds, and prints a standard error, the compiler's share and the batch bytes. It checks
+the exports of the measured rounds only.
+
+That showed how little it resolves: the standard error is 6 to 14 µs with 12 rounds. Sixteen processes warming up at once also overloaded the host, so 70 s
+left most compilers active. On four busy cores, with one process each and 120 s, their share was about 1%. A settled run needs the default warm-up and a machine of its own.
+
+## Trimming the emitter's thread
+
+Three runs on a 32-vCPU machine, with both builds in alternating rounds. Added µs per request, and in parentheses those of the agent's own threads:
+
+| Build | Small bodies | 20 KB |
+|---|---|---|
+| Before | 102, 86, 88 (68, 59, 67) | 652, 615, 643 (491, 455, 509) |
+| The first five rows below | 66, 85, 75 (47, 44, 49) | 462, 491, 492 (331, 316, 347) |
+| OpenTelemetry | 64, 58, 56 (22, 20, 23) | 145, 155, 150 (35, 34, 34) |
+
+Each change's own gain comes from four pinned cores at a load average of 30 to 100, in one run unless stated.
+
+| Change | Its own gain |
+|---|---|
+| A scanner for clean JSON (redaction-speed.md) | 62 to 31 µs per 20 KB in a loop |
+| Caches of clean texts and of preference cookies | A request's headers: 2.2% to 1.5% of the application's samples |
+| One reused zstd context with a hash table of 2^12 entries | 125 to 94 µs per large request in a loop. The output shrinks by 1% |
+| Frames of 256 KiB in batches of 1 MiB, unboxed id tables, exact RESP buffers | Not measured alone. The writer and reader threads fell from 2.7 to 1.5 µs |
+| Build every trace's first event, then every second one | 59 to 53 µs on the agent's threads, in alternating rounds |
+| Yield the CPU every 0.3 ms (0.4 ms is used) | p99 from 4.5 to 3.5 ms, for 5 to 7 µs more on the agent's threads. With 20 KB: 4.4 to 4.0 ms |
+
+Yielding is a trade-off. The emitter adds under one context switch to a request's 16, so the kernel lets it finish each burst of 2 ms while requests wait.
+
+Ranks were first counted for each entry. That was wrong: two entries of one trace on one thread share the SQL classifier's remembered reads.
+
+| Tried or considered | Result |
+|---|---|
+| Wake the emitter at 1 MiB instead of 256 KiB | 62 against 64 µs, and 366 against 370 µs with 20 KB. Warmer code was the guess; colder data may cancel it |
+| Store equal bodies once | With the small hash table, a request's three repeats cost 11 µs of 94, and no bytes. Earlier collectors could not read references |
+| zstd level -1, -3, -7 | 95, 75 and 66 µs, against 94, for 61%, 76% and 110% more bytes |
+| A hash table of 2^10 entries | It misses the repeated bodies: 29% more bytes |
+| Check predicted sites less often | About 1.5 µs, but a rare branch keeps a wrong site for longer |
+| Skip a request from its start when it is sampled out | A request that lasts into a kept interval would void that interval's windows. Only commands skip their probes and copies, which was not timed |
+| Find hooks by `ServiceLoader` | 31 empty providers took 16 to 21 ms, and 95 to 119 ms with 200 jars on the class path. Every sandbox process would pay it |
+
+Concatenated frames need no new format version, because `ZSTD_decompressDCtx` reads them. The decoder of `3e4ec1ee` counted every event of a run with 20 KB bodies.
+
+**The targets are still missed, and flat per-request state and encoding once are still not built.** Half of OpenTelemetry is now about 30 µs. The service's threads alone take
+about that, in over fifty steps of 0.5 to 1.5 µs, and the emitter's largest step, zstd, is an eighth of its time. Getters such as `String.coder` and `Bytes.length` appear in
+the profile, which suggests misses of the cache and the TLB. The machine has no counters to prove it. The next design to try copies a request's headers and
+commands into one array on the request's thread, and redacts and encodes from there without `Event` objects.
+
+## Stacks
+
+The benchmark's Redis service had hidden the costliest stack. In a profile of Tomcat with PostgreSQL on busy cores, the agent took about 390 µs per request.
+
+| Cause | µs in that profile | Change |
+|---|---|---|
+| Patterns and streams over the template at each execution | 85 | A plan of names for each template, unless a name came from the catalog or from a value |
+| A stack walk for each prepared statement | 65 | None for SQL that the application has already used |
+| Resolving aliases of a table that has none | 11 | Skipped |
+| Kafka: a stack walk for each poll with records | 27 | One for each thread |
+| gRPC with 20 KB: the document in each message was scanned again, and the message copied three times | About 110 and 120 | The entry's clean containers, and one exact array |
+
+Left: a consumer's loop never returns, so its frame is never woven and each of its commands takes a backtrace (26 µs per Kafka record). Kafka records are redacted on the
+service's threads, and `createStatement` still walks the stack.
+
+## Start-up
+
+With 200 jars, the agent's `premain` took 390 ms of CPU on a busy machine, of which the build digest took 190 ms. Weaving took another 165 ms. Only the digest's pattern for each
+class (33 ms) was removed. Reading the jars' central directories directly, or passing a sandbox its digest, could save most of the rest of it.

@@ -52,3 +52,25 @@ JSON is at 2.7 ns per byte, or about 55 ns per field, against 0.5 ns for one tab
 | zstd level -1 | 6 to 60 µs of those 164 to 246 | 60% more bytes |
 | No body copies when sampled out | 1.5% of the agent's samples at 20 KB | An entry that lasts a second, or forks, is kept after all. Without its body, its secrets would stay in its keys and rows |
 | A cache of cookies' tokens | 6 µs | It would keep sessions in memory after their requests |
+
+## Skipping clean JSON
+
+`CleanJsonScanner` passes over members whose name is neutral and whose value is inert, and leaves everything else to the visitor. The general rules stay,
+so `CleanJsonScannerTest` compares both on generated and corrupted documents. `RedactionDigest` printed equal lines for 400,000 requests on the builds before and after.
+
+Median µs per 20 KB of cart lines in a loop, on a saturated machine. Each version alternated with the first row, which took 55 to 65.
+
+| Version | µs |
+|---|---|
+| The visitor | 55 to 65 |
+| A recursive scanner, and classes of 16 bytes as bit masks | 39 to 44 |
+| No recursion, and each name predicted from its predecessor | 40 |
+| Whitespace is looked for only after a mismatch | 30 |
+| Resume inside the containers in which a scan stopped | 27 |
+
+The estimate was 10 µs. The last row's cause showed only in the service's profile: one hexadecimal id in 200 has 13 digits in a row, which stopped the scanner in most documents,
+and each level then read the same prefix again.
+
+A name's successor is stored as a cache slot. A reference would let a document with many distinct names retain all of them.
+
+The cache of clean texts takes only a text in which nothing was decoded, since an entry's secret has other bytes in Base64. Only cookies shorter than a token have their tokens cached.
