@@ -77,11 +77,12 @@ public record CheckoutShop(RedisClient redis, HttpClient client, int firstPort, 
   private String handleStep(String step, Order order) throws IOException, InterruptedException {
     return switch (step) {
       case "checkout" -> checkOut(order);
-      case "relay" -> callService(SERVICES.get(index + 1), index == 4 ? "debit" : "relay", order);
+      case "relay" -> callService(SERVICES.get(index + 1), index == 4 ? "reserve" : "relay", order);
       case "price" -> readPriceThroughCache(order);
       case "screen" -> screenOrder(order);
       case "debit" -> debitWallet(order);
       case "take" -> takeUnit(order);
+      case "reserve" -> reserveUnit(order);
       case "admit" -> admitOnce(order);
       case "enter" -> enterTurn();
       case "leave" -> leaveTurn();
@@ -92,8 +93,8 @@ public record CheckoutShop(RedisClient redis, HttpClient client, int firstPort, 
   }
 
   private String checkOut(Order order) throws IOException, InterruptedException {
-    if (order.scenario.equals("chain")) {
-      return callService("pricing", "relay", order);
+    if (order.scenario.startsWith("chain")) {
+      return relayOrder(order);
     }
     callService("pricing", "price", order);
     callService("ledger", "note", order);
@@ -110,6 +111,16 @@ public record CheckoutShop(RedisClient redis, HttpClient client, int firstPort, 
       case "reversed" -> takeOrRestore(order);
       default -> callService("wallet", "debit", order);
     };
+  }
+
+  /** If it overrides a refusal, every order of the requests ends alike. */
+  private String relayOrder(Order order) throws IOException, InterruptedException {
+    String result = callService("pricing", "relay", order);
+    if (result.equals(REFUSED) && order.scenario.equals("chain-forced")) {
+      redis.decrBy(order.getKey(""), order.amount);
+      return DONE;
+    }
+    return result;
   }
 
   private String readPriceThroughCache(Order order) throws InterruptedException {
@@ -141,6 +152,16 @@ public record CheckoutShop(RedisClient redis, HttpClient client, int firstPort, 
     Thread.sleep(WORK_MILLIS);
     redis.decrBy(order.getKey(""), order.amount);
     return DONE;
+  }
+
+  /** Has lines of its own, so that its report is not merged with that of {@link #takeUnit}. */
+  private String reserveUnit(Order order) throws InterruptedException {
+    boolean available = Integer.parseInt(redis.get(order.getKey(""))) >= order.amount;
+    if (available) {
+      Thread.sleep(WORK_MILLIS);
+      redis.decrBy(order.getKey(""), order.amount);
+    }
+    return available ? DONE : REFUSED;
   }
 
   /** Two requests can both pass, and the lost update behind this then leaves the right balance. */

@@ -145,6 +145,8 @@ public final class Planner {
         .filter(root -> !roots.contains(root) && thirdSites.add(root.site()))
         .limit(MAX_THIRD_ACTOR_COUNT)
         .map(third -> createPlan(new ActorSet.Traces(List.of(roots.get(0), roots.get(1), third))))
+        // A third log line or equal cache fill shows nothing that the pair did not.
+        .filter(plan -> !plan.liveSet().getInertKeys().contains(plan.contested()))
         .toList();
   }
 

@@ -273,7 +273,7 @@ public final class Prover {
     return rerunProof == null
             && pair
             && verdict.dismissesWitness()
-            && needsUnlikelyOrder(explored, options)
+            && needsUnlikelyOrder(explored, options, verdict)
         ? UNCERTAIN_OUTSIDE_ORDER
         : verdict;
   }
@@ -307,11 +307,16 @@ public final class Prover {
   }
 
   /** Whether the pair is harmless only in an order that the clocks' readings contradict. */
-  private boolean needsUnlikelyOrder(ReplayPlan plan, Exploration.Options options) {
+  private boolean needsUnlikelyOrder(
+      ReplayPlan plan, Exploration.Options options, Verdict verdict) {
     OutsideOrder likely = OutsideOrder.ofLikelyEdges(plan);
     return new OutsideOrder(plan).isStricterThan(likely)
         && !rulesOutHarm(plan, likely)
         && !doActorsCommute(plan)
+        && (!verdict.equals(ORDERED)
+            || new SliceSearch(plan, slice -> explorer.explorePlan(slice, options))
+                .clearSubtrees()
+                .isEmpty())
         && !isCleared(plan, options.withOutsideOrder(likely));
   }
 

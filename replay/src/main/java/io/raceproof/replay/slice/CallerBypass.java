@@ -1,6 +1,5 @@
 package io.raceproof.replay.slice;
 
-import io.raceproof.oracle.outcome.Messages;
 import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.finding.Certificate;
@@ -10,7 +9,6 @@ import io.raceproof.protocol.finding.FindingState;
 import io.raceproof.protocol.finding.Reporting;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.finding.Verdict;
-import io.raceproof.protocol.run.Run;
 import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.ReaderSource;
@@ -18,15 +16,8 @@ import io.raceproof.replay.plan.Planner;
 import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.plan.Scope;
 import io.raceproof.replay.plan.SubtreePlanner;
-import io.raceproof.replay.schedule.LiveSetGrewException;
-import io.raceproof.replay.schedule.RunContext;
-import io.raceproof.replay.schedule.Schedule;
-import io.raceproof.replay.schedule.Scheduler;
 import io.raceproof.sandbox.testbed.Testbed;
 import io.raceproof.stores.api.StoreSet;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiFunction;
@@ -48,16 +39,22 @@ public record CallerBypass(
     BiFunction<Candidate, ReaderSource, Verdict> prover) {
   private static final Logger LOGGER = LoggerFactory.getLogger(CallerBypass.class);
 
-  /** A bundle with its callers can show a fix in one of them, which is worth a few processes. */
-  private static final int MAX_KEPT_CALLER_COUNT = 4;
+  /** A fix is often a lock or a retry in a near caller, which a rerun sees only if it is kept. */
+  private static final int KEPT_CALLER_COUNT = 2;
+
+  /** Fewer callers cost little, and give the report the client's own endpoint. */
+  private static final int MIN_OMITTED_PROCESS_COUNT = 3;
 
   public Verdict proveCandidate(Candidate candidate, ReaderSource readers) {
     Optional<CallerCut> deepest = findDeepestCut(candidate);
     Optional<Verdict> report =
         deepest
+            .map(cut -> cut.limitCallers(Math.max(0, cut.countCallers() - KEPT_CALLER_COUNT)))
             .filter(cut -> candidate.witness().anomaly() != Anomaly.NONE && isLongChain(cut))
-            .flatMap(cut -> proveBelowCut(cut, candidate, readers))
-            .filter(CallerBypass::isIndependentReport);
+            .flatMap(
+                cut ->
+                    proveBelowCut(cut, candidate, readers)
+                        .filter(verdict -> isReportOfWholeTraces(verdict, cut)));
     if (report.isPresent()) {
       return report.get();
     }
@@ -73,7 +70,9 @@ public record CallerBypass(
     try {
       return planPair(candidate)
           .filter(plan -> candidate.missingEvidence().isEmpty() && SubtreePlanner.canEnter(plan))
-          .map(plan -> CallerCut.findDeepest(plan.withScope(Scope.RECORDED_ORDER)))
+          .map(plan -> plan.withScope(Scope.RECORDED_ORDER))
+          .filter(plan -> !plan.liveSet().getInertKeys().contains(plan.contested()))
+          .map(CallerCut::findDeepest)
           .filter(cut -> cut.countCallers() > 0);
     } catch (SandboxException unplannable) {
       return Optional.empty();
@@ -86,8 +85,8 @@ public record CallerBypass(
 
   private static boolean isLongChain(CallerCut cut) {
     CallerRecord callers = new CallerRecord(cut);
-    return cut.listCallers(0).stream().map(Event::origin).distinct().count() > MAX_KEPT_CALLER_COUNT
-        && !cut.plan().liveSet().getInertKeys().contains(cut.plan().contested())
+    return cut.listCallers(0).stream().map(Event::origin).distinct().count()
+            >= MIN_OMITTED_PROCESS_COUNT
         && callers.isSymmetric()
         && callers.forwardsClientData();
   }
@@ -102,15 +101,19 @@ public record CallerBypass(
     return Optional.of(verdict).filter(CallerBypass::isObserved);
   }
 
-  /** A caller that gets the same response in every run cannot tell the runs apart. */
-  private static boolean isIndependentReport(Verdict verdict) {
+  /**
+   * A caller that gets the same response in every run cannot tell the runs apart, and need not run.
+   */
+  private boolean isReportOfWholeTraces(Verdict verdict, CallerCut cut) {
     if (!(verdict instanceof Verdict.Reproduced reproduced)) {
       return false;
     }
     Certificate certificate = Objects.requireNonNull(reproduced.proof().certificate());
     return Reporting.PROVEN.deriveState(reproduced.proof().assessment(), Decision.UNDECIDED)
             == FindingState.CONFIRMED
-        && CallerRecord.hasInvariantResponses(certificate);
+        && reproduced.proof().actors().size() == cut.paths().size()
+        && (CallerRecord.hasInvariantResponses(certificate)
+            || new CallerRuns(testbed, stores).relaysResponses(cut.plan(), certificate));
   }
 
   private static boolean isObserved(Verdict verdict) {
@@ -137,51 +140,7 @@ public record CallerBypass(
         .or(() -> Optional.of(deepest));
   }
 
-  /** Whether each actor, alone and with the values that it read, gets there without an error. */
   private boolean reachesContestedKey(Candidate candidate) {
-    ReplayPlan plan = planPair(candidate).orElseThrow();
-    while (true) {
-      try {
-        RunContext context = RunContext.start(testbed, stores, plan, /* recordedBuild= */ true);
-        context.checkBuilds();
-        return runActors(context) || runOnFreshProcesses(context);
-      } catch (LiveSetGrewException e) {
-        LOGGER.debug("testing the callers again: {}", e.getMessage());
-      } catch (SandboxException e) {
-        return false;
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-    }
-  }
-
-  /** A warm caller may only remember the request. */
-  private boolean runOnFreshProcesses(RunContext context) throws IOException {
-    testbed.restartProcesses();
-    return runActors(context);
-  }
-
-  private static boolean runActors(RunContext context) throws IOException {
-    ReplayPlan plan = context.plan();
-    for (int actor : plan.listActors()) {
-      Run run =
-          Scheduler.executeSchedule(
-                  context, new Schedule(Schedule.Mode.FIDELITY, List.of(), List.of(actor)), false)
-              .run();
-      Event root = plan.actors().roots().get(actor);
-      if (run.streamEvents()
-              .flatMap(event -> event.accesses().stream())
-              .noneMatch(access -> plan.isContested(access.resource().key()))
-          || (!isServerError(root)
-              && run.streamEvents()
-                  .anyMatch(event -> event.getId().equals(root.getId()) && isServerError(event)))) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  private static boolean isServerError(Event entry) {
-    return Messages.decodeResponse(entry).filter(response -> response.status() >= 500).isPresent();
+    return new CallerRuns(testbed, stores).reachesContestedKey(planPair(candidate).orElseThrow());
   }
 }

@@ -75,7 +75,11 @@ public final class SliceSearch {
             <= 1;
   }
 
-  private Optional<Result> clearSubtrees() {
+  /** Returns the verdict of the smallest subtrees that clear the race in any order, if any do. */
+  public Optional<Result> clearSubtrees() {
+    if (plan.liveSet().getScope() == Scope.WHOLE) {
+      return Optional.empty();
+    }
     for (int callerCount = 0; callerCount <= MAX_CALLER_COUNT; callerCount++) {
       try {
         return SubtreePlanner.planSubtrees(plan, callerCount)

@@ -37,7 +37,8 @@ class SlicedCheckoutIT extends ServiceFixture {
   void sliceGivesTheVerdictOfTheWholeTraces() throws IOException {
     Path configuration = startShop(catalog -> {});
     raceUntil("lost", 30, 30, 70);
-    raceUntil("chain", 30, 30, 70);
+    raceUntil("chain-oversold", 60, 70, -30);
+    raceUntil("chain-forced", 60, 70, -30);
     raceUntil("oversold", 60, 70, -30);
     raceUntil("guarded", 30, 30, 70);
     raceUntil("serialized", 30, 20, 50);
@@ -50,18 +51,18 @@ class SlicedCheckoutIT extends ServiceFixture {
               JsonNode findings = saveFindings();
               assertThat(listKeys(findings, "pending")).isSubsetOf("log");
               assertThat(listKeys(findings, REPRODUCED))
-                  .contains("lost", "chain", "oversold", "delayed", "copied")
+                  .contains("lost", "chain-oversold", "oversold", "delayed", "copied")
                   .doesNotContain("serialized");
               assertThat(listKeys(findings, "confirmed"))
-                  .contains("lost", "chain", "oversold")
-                  .doesNotContain("guarded");
+                  .contains("lost", "chain-oversold", "oversold")
+                  .doesNotContain("guarded", "chain-forced");
               assertThat(listKeys(findings, "refuted")).contains("lost-cache");
               assertThat(listKeys(findings, "refuted|inconclusive")).contains("serialized");
             });
     assertThat(listLiveServices("oversold")).containsOnly("gateway", "wallet");
-    assertThat(listLiveServices("chain")).containsOnly("wallet");
+    assertThat(listLiveServices("chain-oversold")).containsOnly("turns", "ledger", "wallet");
     assertThat(rerunReport("oversold", configuration)).isEqualTo(1);
-    assertThat(rerunReport("chain", configuration)).isEqualTo(1);
+    assertThat(rerunReport("chain-oversold", configuration)).isEqualTo(1);
   }
 
   @ParameterizedTest
@@ -152,7 +153,7 @@ class SlicedCheckoutIT extends ServiceFixture {
 
   private String findReportId(String scenario) throws IOException {
     return listReproduced().stream()
-        .filter(finding -> finding.required("resources").toString().contains(scenario + ":"))
+        .filter(finding -> finding.required("resources").toString().contains("\"" + scenario + ":"))
         .findFirst()
         .orElseThrow()
         .required("id")
