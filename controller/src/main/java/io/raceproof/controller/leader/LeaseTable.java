@@ -2,6 +2,7 @@ package io.raceproof.controller.leader;
 
 import io.raceproof.controller.state.Job;
 import io.raceproof.controller.state.JobTable;
+import io.raceproof.protocol.witness.Anomaly;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -38,7 +39,8 @@ final class LeaseTable {
   private record Expiries(int count, Instant retryAt) {}
 
   private final Map<Long, LeasedJob> leasedJobs = new LinkedHashMap<>();
-  private final Map<RecentReplays.SitePair, Integer> runningCountsBySites = new HashMap<>();
+  private final Map<RecentReplays.SitePair, List<Anomaly>> runningAnomaliesBySites =
+      new HashMap<>();
   private final Map<Long, Expiries> expiries = new HashMap<>();
   private final Map<Long, Job> backingOffJobs = new HashMap<>();
   private final Deque<Duration> proofDurations = new ArrayDeque<>();
@@ -62,8 +64,13 @@ final class LeaseTable {
     return leasedJobs.keySet();
   }
 
+  /**
+   * Whether a running job has the sites of {@code job}, and an anomaly at least as strong. One with
+   * a weaker anomaly may end in a proof that production did not witness, which makes no report.
+   */
   boolean hasRunningSites(Job job) {
-    return runningCountsBySites.containsKey(RecentReplays.SitePair.of(job));
+    return runningAnomaliesBySites.getOrDefault(RecentReplays.SitePair.of(job), List.of()).stream()
+        .anyMatch(anomaly -> anomaly.compareTo(job.witness().anomaly()) <= 0);
   }
 
   Optional<Lease> findLease(long jobId, String workerId) {
@@ -74,7 +81,9 @@ final class LeaseTable {
   /** Starts or renews a lease. */
   void extendLease(Job job, String workerId, Map<String, Long> fingerprints, Instant now) {
     if (!isLeased(job.id())) {
-      runningCountsBySites.merge(RecentReplays.SitePair.of(job), 1, Integer::sum);
+      runningAnomaliesBySites
+          .computeIfAbsent(RecentReplays.SitePair.of(job), sites -> new ArrayList<>())
+          .add(job.witness().anomaly());
     }
     leasedJobs
         .computeIfAbsent(job.id(), unused -> new LeasedJob(job, new HashMap<>()))
@@ -93,9 +102,14 @@ final class LeaseTable {
 
   /** Ends all leases of {@code job}. */
   void releaseJob(Job job) {
-    if (leasedJobs.remove(job.id()) != null) {
-      runningCountsBySites.computeIfPresent(
-          RecentReplays.SitePair.of(job), (sites, count) -> count == 1 ? null : count - 1);
+    LeasedJob leased = leasedJobs.remove(job.id());
+    if (leased != null) {
+      runningAnomaliesBySites.computeIfPresent(
+          RecentReplays.SitePair.of(job),
+          (sites, anomalies) -> {
+            anomalies.remove(leased.job.witness().anomaly());
+            return anomalies.isEmpty() ? null : anomalies;
+          });
     }
   }
 

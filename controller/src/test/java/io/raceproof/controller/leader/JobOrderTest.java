@@ -81,6 +81,23 @@ class JobOrderTest {
   }
 
   @Test
+  void anomalyDoesNotWaitForAWeakerJobOfItsSites() throws IOException {
+    leader.reportWorker(TestLeader.WORKER, 1);
+    leader.reportWorker("second", 1);
+    submitJob(createWitness(1, 1, Anomaly.NONE), Samples.SERVICE, ConflictHints.NONE);
+    assertThat(leader.leaseJob()).isNotNull();
+    submitJob(createWitness(1, 2, Anomaly.NONE), Samples.SERVICE, ConflictHints.NONE);
+    assertThat(leader.leaseJob()).isNull();
+
+    Witness stronger = createWitness(1, 3, Anomaly.OVERWRITTEN_READ);
+    submitJob(stronger, Samples.SERVICE, ConflictHints.NONE);
+
+    assertThat(leader.leaseJob())
+        .isNotNull()
+        .satisfies(job -> assertThat(job.decodeCandidate().witness()).isEqualTo(stronger));
+  }
+
+  @Test
   void proofOverridesTheHintForItsCode() throws IOException {
     submitJob(createAnomaly(1), Samples.SERVICE, LIKELY_HARMLESS);
     leader.completeJob(leader.leaseJob(), Samples.createConfirmed("cause"));
