@@ -112,6 +112,7 @@ Each entry records one design decision or measurement: the problem, the options 
 
 - [Baseline](baseline.md)
 - [Measurements before release 0.1.0](measurements-0.1.0.md)
+- [Replay from images](images.md)
 - [Scale](scale.md)
 - [Checking the promises on real processes](fault-testing.md)
 - [Recorded requests under faults, at 06eb342d](recorded-requests.md)

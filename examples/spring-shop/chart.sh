@@ -105,6 +105,8 @@ start_chart_cluster() {
     command -v "${program%:*}" || install_conda_package "${program#*:}" || exit_with_error "${program%:*} is not on PATH"
   done
   "$RACEPROOF_ROOT/deploy/build-image" "$layout"
+  # PostgreSQL may own this directory, and a pod has no capability to override that.
+  chmod a+x "$data_directory"
   umoci unpack --rootless --image "$layout:latest" "$data_directory/node"
   skopeo inspect --config "oci:$layout:latest" >image-configuration.json
   echo '127.0.0.1 localhost' "$(hostname)" >hosts
