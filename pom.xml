@@ -360,7 +360,9 @@
             </includes>
             <excludes>
               <exclude>**/target/**</exclude>
-              <exclude>**/build/**</exclude>
+              <exclude>cases/**/build/**</exclude>
+              <exclude>corpus/**/build/**</exclude>
+              <exclude>examples/**/build/**</exclude>
             </excludes>
             <googleJavaFormat>
               <version>1.28.0</version>

@@ -24,6 +24,7 @@ between two of them was `inconclusive`, because every process got the catalog's 
 - The sandbox mounted all of `/proc` read-only, so a nested bubblewrap could not write its `uid_map`. Now everything there except the processes' directories is read-only.
 - Tests with layers from Commons Compress and GNU tar passed, and the first run against a real registry failed on every image: `umoci insert` omits the zeros after the last file.
   The reader now supplies them, and refuses a layer whose content they would complete.
+- The first worker that ran from the chart had no isolation: its container masked parts of `/proc`, and the kernel then refuses a new mount of it. That is why the pod needs `procMount: Unmasked`.
 - Jib's source retries a refused connection for 15 minutes and has no setting for it. Its log callback now ends the retries.
 
 ## When a report is rerun

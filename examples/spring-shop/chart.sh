@@ -77,8 +77,10 @@ read_command() {
     ((.volumeMounts[] | "--bind", "\($directory)/\(.name)", .mountPath),
      ($image[0].config.Env[] | split("=") | "--setenv", .[0], .[1]), ($env | to_entries[] | "--setenv", .key, .value), "--",
      ((.command // $image[0].config.Entrypoint) + .args | .[] | gsub("\\$\\((?<name>\\w+)\\)"; $env[.name]))) + "\u0000"' "$1/spec.json")
-  container_command=(bwrap --die-with-parent --unshare-user --unshare-pid --uid 10001 --gid 10001 --clearenv --bind "$data_directory/node/rootfs" /
-    --proc /proc --dev /dev --tmpfs /tmp --ro-bind hosts /etc/hosts "${container_command[@]}")
+  # The outer bwrap ends the pod with this script. unshare mounts /proc as procMount: Unmasked does.
+  container_command=(bwrap --die-with-parent --unshare-pid --dev-bind / / unshare --map-root-user --pid --fork --mount-proc
+    bwrap --unshare-user --uid 10001 --gid 10001 --clearenv --bind "$data_directory/node/rootfs" /
+    --bind /proc /proc --dev /dev --tmpfs /tmp --ro-bind hosts /etc/hosts "${container_command[@]}")
 }
 
 # start_pod WORKLOAD NAME INDEX: runs the pod at 127.0.0.(INDEX+1), on a machine in one of three zones.

@@ -92,7 +92,11 @@ final class RegistryRepository implements ImageRepository {
     try {
       return request.send();
     } catch (UncheckedIOException e) {
-      throw new IOException("the registry " + registry + " does not answer", e);
+      throw new IOException(
+          "the registry "
+              + registry
+              + " does not answer, or its CA is not in the JVM's trust store",
+          e);
     } catch (IOException | RegistryException e) {
       // A blob's stream wraps the registry's error.
       Throwable failure =

@@ -124,6 +124,17 @@ class RegistryRepositoryTest extends ImageFixture {
         .hasMessageContaining("503");
   }
 
+  /** The upper-case name reaches this test's server, and gets the rules of a remote registry. */
+  @Test
+  void remoteRegistryNeedsATrustedCertificateAndIsRetriedOnlyBriefly() {
+    ImageName remote =
+        new ImageName("LOCALHOST:" + server.getAddress().getPort() + "/shop/stock", "");
+
+    assertThatThrownBy(() -> cache.resolveTag(remote))
+        .isExactlyInstanceOf(IOException.class)
+        .hasMessageContaining("trust store");
+  }
+
   private void assertLastingFailure(String message) {
     assertThatThrownBy(this::pullLatest)
         .isInstanceOf(ImageException.class)

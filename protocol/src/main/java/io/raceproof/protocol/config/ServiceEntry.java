@@ -106,6 +106,11 @@ public record ServiceEntry(
         builds);
   }
 
+  /** Returns the text of each file that the entry adds to its image, by path. */
+  public Map<String, String> listFiles() {
+    return image == null ? Map.of() : image.files();
+  }
+
   /** Returns this entry, then its {@code otherBuilds}. */
   public List<ServiceEntry> listBuilds() {
     return Stream.concat(Stream.of(this), otherBuilds.stream()).toList();

@@ -64,8 +64,11 @@ final class SecretScanner {
   /** Finds the credentials, and the variables and options whose name or shape is a secret's. */
   void scanNamedSecrets(ServiceEntry entry) {
     entry.credentials().forEach(createRedactor()::redactHeader);
-    entry.env().forEach((name, value) -> scanField(name, Bytes.ofUtf8(value)));
-    entry.command().forEach(this::scanText);
+    for (ServiceEntry build : entry.listBuilds()) {
+      build.env().forEach((name, value) -> scanField(name, Bytes.ofUtf8(value)));
+      build.command().forEach(this::scanText);
+    }
+    entry.listFiles().values().forEach(this::scanText);
   }
 
   /** Any variable may hold a secret. Only the random parts of an address count as one. */

@@ -1,24 +1,21 @@
 package io.raceproof.sandbox.build;
 
-import java.nio.file.Path;
-import io.raceproof.protocol.gate.AgentMessage;
 import io.raceproof.protocol.config.ServiceEntry;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.finding.SandboxException;
+import io.raceproof.protocol.gate.AgentMessage;
 import io.raceproof.protocol.image.BuildId;
 import io.raceproof.protocol.image.ImageName;
 import io.raceproof.protocol.image.ImageRequest;
 import io.raceproof.protocol.image.UnpackedImage;
+import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * Chooses the build for each origin of a job.
@@ -77,10 +74,15 @@ public final class BuildSelector {
   /** Records what the agent of a process of {@code build} has reported. */
   public synchronized void addProcess(ServiceBuild build, AgentMessage.Hello hello) {
     classDigests.put(build, hello.buildDigest());
-    build.findContainer().ifPresent(container -> classPaths.put(build, container.locateClassPath(hello.classPath())));
+    build
+        .findContainer()
+        .ifPresent(
+            container -> classPaths.put(build, container.locateClassPath(hello.classPath())));
   }
 
-  /** Forgets what the processes of {@code service} have reported, because its files have changed. */
+  /**
+   * Forgets what the processes of {@code service} have reported, because its files have changed.
+   */
   public synchronized void forgetService(String service) {
     classDigests.keySet().removeIf(build -> build.service().equals(service));
     classPaths.keySet().removeIf(build -> build.service().equals(service));
@@ -146,7 +148,9 @@ public final class BuildSelector {
       UnpackedImage image = null;
       if (entry.image() != null) {
         image =
-            images.findImage(new ImageRequest(choice.service, qualifier, excludedDigests)).orElse(null);
+            images
+                .findImage(new ImageRequest(choice.service, qualifier, excludedDigests))
+                .orElse(null);
         if (image == null) {
           return Optional.empty();
         }

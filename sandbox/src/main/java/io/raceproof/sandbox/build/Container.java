@@ -61,7 +61,10 @@ public record Container(ImageEntry settings, UnpackedImage image) {
    * @param sharedFiles the sandbox's files that the process reads, by their paths in the container
    */
   public void confineProcess(
-      ProcessBuilder builder, Isolation isolation, Map<String, Path> sharedFiles, Path scratchDirectory)
+      ProcessBuilder builder,
+      Isolation isolation,
+      Map<String, Path> sharedFiles,
+      Path scratchDirectory)
       throws IOException {
     Map<String, Path> files = new LinkedHashMap<>();
     for (Map.Entry<String, Path> file : listFiles(sharedFiles, scratchDirectory).entrySet()) {
@@ -115,11 +118,13 @@ public record Container(ImageEntry settings, UnpackedImage image) {
       throws IOException {
     List<String> arguments = new ArrayList<>();
     Collections.addAll(arguments, "bwrap", "--unshare-user", "--cap-drop", "ALL");
-    Collections.addAll(arguments, "--overlay-src", image.getRoot().toString(), "--tmp-overlay", "/");
+    Collections.addAll(
+        arguments, "--overlay-src", image.getRoot().toString(), "--tmp-overlay", "/");
     Collections.addAll(arguments, "--dev-bind", "/dev", "/dev", "--bind", "/proc", "/proc");
     Collections.addAll(arguments, "--dir", resolveLinks("/tmp"));
     Collections.addAll(arguments, "--dir", getWorkingDirectory(), "--chdir", getWorkingDirectory());
-    files.forEach((path, file) -> Collections.addAll(arguments, "--ro-bind", file.toString(), path));
+    files.forEach(
+        (path, file) -> Collections.addAll(arguments, "--ro-bind", file.toString(), path));
     variables.forEach((name, value) -> Collections.addAll(arguments, "--setenv", name, value));
     arguments.add("--");
     return arguments;

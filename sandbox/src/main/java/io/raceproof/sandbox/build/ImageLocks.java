@@ -1,7 +1,8 @@
 package io.raceproof.sandbox.build;
 
-import io.raceproof.protocol.image.UnpackedImage;
 import io.raceproof.protocol.finding.SandboxException;
+import io.raceproof.protocol.image.ImageRequest;
+import io.raceproof.protocol.image.UnpackedImage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -13,7 +14,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import io.raceproof.protocol.image.ImageRequest;
 
 /**
  * Keeps the images that a sandbox uses in its worker's cache. The kernel releases the locks when

@@ -9,6 +9,8 @@ import java.util.Optional;
 public interface ImageSource {
   ImageSource NONE = request -> Optional.empty();
 
-  /** Returns nothing if {@code request} excludes every image. May throw {@link SandboxException}. */
+  /**
+   * Returns nothing if {@code request} excludes every image. May throw {@link SandboxException}.
+   */
   Optional<UnpackedImage> findImage(ImageRequest request);
 }

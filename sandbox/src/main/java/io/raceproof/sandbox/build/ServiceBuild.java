@@ -1,9 +1,9 @@
 package io.raceproof.sandbox.build;
 
-import java.util.Optional;
-import io.raceproof.protocol.image.ImageEntry;
 import io.raceproof.protocol.config.ServiceEntry;
+import io.raceproof.protocol.image.ImageEntry;
 import io.raceproof.protocol.image.UnpackedImage;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 public record ServiceBuild(String service, ServiceEntry entry, @Nullable UnpackedImage image) {
   public Optional<Container> findContainer() {
     ImageEntry settings = entry.image();
-    return settings == null || image == null ? Optional.empty() : Optional.of(new Container(settings, image));
+    return settings == null || image == null
+        ? Optional.empty()
+        : Optional.of(new Container(settings, image));
   }
 }

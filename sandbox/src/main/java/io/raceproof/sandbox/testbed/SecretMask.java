@@ -49,13 +49,16 @@ public final class SecretMask {
   private final Pattern secrets;
 
   public SecretMask(ServiceEntry entry) {
-    addEmbeddedSecrets(String.join(" ", entry.command()));
-    addOptionValues(entry.command());
+    for (ServiceEntry build : entry.listBuilds()) {
+      addEmbeddedSecrets(String.join(" ", build.command()));
+      addOptionValues(build.command());
+    }
     for (String credential : entry.credentials().values()) {
       addSecret(credential.substring(credential.indexOf(' ') + 1), MASK);
       addSecret(credential, MASK);
     }
-    new TreeMap<>(entry.env()).forEach(this::addVariable);
+    entry.listBuilds().forEach(build -> new TreeMap<>(build.env()).forEach(this::addVariable));
+    entry.listFiles().forEach(this::addFile);
     secrets =
         Pattern.compile(
             replacements.keySet().stream()
@@ -119,6 +122,15 @@ public final class SecretMask {
 
   private void addUrlPassword(String value) {
     URL_PASSWORD.matcher(value).results().forEach(match -> addSecret(match.group(1), MASK));
+  }
+
+  /** A file of one line is a single value, as a mounted secret is. */
+  private void addFile(String path, String text) {
+    if (text.strip().lines().count() == 1) {
+      addVariable(path, text.strip());
+    } else {
+      text.lines().forEach(this::addEmbeddedSecrets);
+    }
   }
 
   private void addVariable(String name, String value) {

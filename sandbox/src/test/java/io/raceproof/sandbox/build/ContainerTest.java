@@ -42,11 +42,31 @@ class ContainerTest {
   void runsTheEntrypointOnAPrivateCopyOfTheImage(Isolation isolation) throws IOException {
     assumeTrue(isolation.compareTo(Isolation.detectAvailable()) >= 0);
     UnpackedImage image =
-        new UnpackedImage("sha256:0", directory.resolve("image").toString(), List.of("shell", "-c", SERVICE_SCRIPT), List.of("default"), Map.of("PATH", "/tools", "LEVEL", "image"), "/work");
-    runProcess(new ProcessBuilder("sh", "-ec", IMAGE_SCRIPT).directory(Files.createDirectories(image.getRoot()).toFile()));
-    Container container = new Container(new ImageEntry(new ImageName("oci:/unused", ""), true, null, Map.of("/config/settings", "text")), image);
+        new UnpackedImage(
+            "sha256:0",
+            directory.resolve("image").toString(),
+            List.of("shell", "-c", SERVICE_SCRIPT),
+            List.of("default"),
+            Map.of("PATH", "/tools", "LEVEL", "image"),
+            "/work");
+    runProcess(
+        new ProcessBuilder("sh", "-ec", IMAGE_SCRIPT)
+            .directory(Files.createDirectories(image.getRoot()).toFile()));
+    Container container =
+        new Container(
+            new ImageEntry(
+                new ImageName("oci:/unused", ""), true, null, Map.of("/config/settings", "text")),
+            image);
     ServiceEntry entry =
-        container.completeEntry(new ServiceEntry(List.of("argument"), Map.of("LEVEL", "entry", "log.level", "debug"), "/", null, null, Duration.ZERO, Map.of()));
+        container.completeEntry(
+            new ServiceEntry(
+                List.of("argument"),
+                Map.of("LEVEL", "entry", "log.level", "debug"),
+                "/",
+                null,
+                null,
+                Duration.ZERO,
+                Map.of()));
     ProcessBuilder builder = new ProcessBuilder(entry.command());
     builder.environment().clear();
     builder.environment().putAll(entry.env());
@@ -54,10 +74,16 @@ class ContainerTest {
     container.confineProcess(builder, isolation, Map.of(), directory);
 
     // A sandbox starts in its root directory, and its shell drops a variable whose name has a dot.
-    List<String> command = new ArrayList<>(List.of("env", "-C", builder.directory().toString(), "log.level=debug"));
+    List<String> command =
+        new ArrayList<>(List.of("env", "-C", builder.directory().toString(), "log.level=debug"));
     command.addAll(builder.command());
-    builder.command(isolation.wrapCommand(command, List.of(directory), new PrivatePaths(List.of(), List.of(), List.of(image.getRoot()))));
-    assertThat(runProcess(builder)).isEqualTo("0 /work entry /tools text changed argument\nlog.level=debug\n");
+    builder.command(
+        isolation.wrapCommand(
+            command,
+            List.of(directory),
+            new PrivatePaths(List.of(), List.of(), List.of(image.getRoot()))));
+    assertThat(runProcess(builder))
+        .isEqualTo("0 /work entry /tools text changed argument\nlog.level=debug\n");
     assertThat(image.getRoot().resolve("data")).isEmptyDirectory();
   }
 

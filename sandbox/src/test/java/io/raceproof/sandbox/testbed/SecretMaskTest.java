@@ -3,9 +3,12 @@ package io.raceproof.sandbox.testbed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.config.ServiceEntry;
+import io.raceproof.protocol.image.ImageEntry;
+import io.raceproof.protocol.image.ImageName;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -69,5 +72,29 @@ class SecretMaskTest {
             Map.of());
 
     assertThat(new SecretMask(entry).maskLine(line)).doesNotContain("Tail7");
+  }
+
+  @Test
+  void masksTheSecretsOfMountedFilesAndOtherBuilds() {
+    ServiceEntry other =
+        new ServiceEntry(
+            List.of("run"), Map.of("TOKEN", "a1-Tail7"), "/", null, null, Duration.ZERO, Map.of());
+    ServiceEntry entry =
+        other
+            .withSettings(List.of("run"), Map.of(), null)
+            .withOtherBuilds(List.of(other))
+            .withImage(
+                new ImageEntry(
+                    new ImageName("oci:/unused", ""),
+                    true,
+                    null,
+                    Map.of(
+                        "/app.yaml",
+                        "pool: shop-pool\npassword: b2-Tail7\n",
+                        "/signing",
+                        "c3-Tail7\n")));
+
+    assertThat(new SecretMask(entry).maskLine("a1-Tail7 b2-Tail7 c3-Tail7 shop-pool"))
+        .isEqualTo("${TOKEN} *** ${/signing} shop-pool");
   }
 }
