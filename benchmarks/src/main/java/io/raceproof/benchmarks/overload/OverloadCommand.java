@@ -73,13 +73,13 @@ public final class OverloadCommand implements Callable<Integer> {
       names = "--emitters",
       paramLabel = "N",
       description = "Connections. Default: ${DEFAULT-VALUE}.")
-  int emitterCount = 100;
+  int emitterCount = 400;
 
   @Option(
       names = "--emitter-rate",
       paramLabel = "N",
       description = "Events per second and emitter outside the step. Default: ${DEFAULT-VALUE}.")
-  long emitterRate = 2000;
+  long emitterRate = 1000;
 
   @Option(
       names = "--factor",
