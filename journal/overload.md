@@ -89,3 +89,69 @@ A later build, with ejection and other changes to the emitter, failed 10 of `Ove
 
 The last row is a regression from the short slices. Refusing late batches on a saturated thread restored the recovery in the seeds that got that far, but two of six
 lost their complete slice and one never drained, so it was removed. The limit on socket reads is still what this case needs.
+
+## Credits and proportional slices
+
+### Problem
+
+A stress test of `3e4ec1ee` with real emitter sessions stepped from 0.3 to 2.4 million events/s and got 0.47 million in time, where a ramp had reached 1.7. Batches were refused after
+they were read, each 10 s slice overloaded the cluster again, late batches took 27 to 73% of the capacity, and a slow collector's ejection added a rebuild. `OverloadTest` failed on about half of its seeds.
+
+### The bound
+
+At N times the capacity, a slice of L seconds takes N L seconds to store, so its last batch is (N - 1) L seconds old. The deadline of 15 s allows L = 1.67 s at N = 10, and a window is one second.
+A slice must therefore be exactly one window, be known to every emitter before it starts, and have its end fixed in advance: feedback takes about 0.4 s, which is 4 s of backlog.
+That replaces the earlier rule of slices of at least 10 s, of which only the first second had been timely.
+
+### Options
+
+| Option | Result |
+|---|---|
+| Sample by key or by request | Not built. Keys leave no trace whole, and a share p of requests keeps p² of the pairs |
+| Stop reading sockets | Not built. It cannot order batches by age, and hides the backlog from which a slice's length follows |
+| A standing window for each connection | Not built. One batch for each of 1,700 connections already exceeds the queue |
+| **Credits on request, only while congested** | Chosen. No extra frame at normal load. A request carries the backlog, so the collectors know it exactly |
+| Turn late batches into gaps at the emitter | Not built. A batch that was sent once may be stored, and later headers count its events. They get the lowest priority instead |
+| Each collector decides the pause, and the maximum applies | Replaced. It cannot express a slice's start and end. One coordinator decides, and the highest version is passed on |
+
+### Steps
+
+The simulation, seeds 1 to 4. Timely goodput as a share of the capacity; each row adds to the previous one.
+
+| Step | Disks, 10x | Disks, 6x | Slow disks, 3x | Thread, 3x | Seeds with a complete slice after the first, at 10x |
+|---|---|---|---|---|---|
+| Credits and sized slices, with a queue that was halved by mistake | 77 to 89% | 83 to 91% | 82 to 86% | 81 to 86% | 2 of 4 |
+| The whole queue; a collector with a smaller backlog uses less of it; an emitter moves at most every 10 s | 90 to 98% | 92 to 97% | 85 to 88% | 74 to 82% | 4 of 4 |
+| Not kept: grant credits even while the oldest stored batch is 1 s overdue | | | 68 to 82% | 75 to 84% | |
+| The capacity of a new congestion is discounted (below) | 88 to 98% | 89 to 96% | 84% | 68 to 82% | 4 of 4 |
+
+In the first row, each collector moved away the emitter with the oldest backlog, once per second, so that one emitter was never served.
+
+### Wrong guess: acknowledgements measure the capacity
+
+Three real collectors on one core acknowledged 1.5 million events/s for 5 s, about four times what they sustain, because pairing follows storage by 2 to 3 s of event time. The policy saw 2.3x instead of about 9x
+and recorded 5 s. One advance of the watermark then blocked the collector's thread for seconds, the map changed, and the cluster had not recovered 30 s after the load. Four changes followed, and were not measured apart:
+
+- The shards have a thread of their own.
+- A congestion's first throughput counts a third, and in full after 8 s. The estimate covers whole cycles of slice and pause.
+- A replay runs one round at a time while the cluster is overloaded.
+- A delay that a rebuild or the others' saturation explains ejects nobody below 8 s.
+
+The discount costs the simulation up to 6 points, where storage is the only limit. A stall of all disks for 6.5 s also started a needless pause, until stalls were left out of the mean throughput.
+
+### Map changes
+
+A map change resends only the moved partitions' accesses, but still reads every batch's access section and resends its receipt. A batch has about 170 accesses over 512 partitions, so
+an index would skip almost none. Only a second copy in partition order would, for a third more writes at all times. It was not built.
+
+### Real processes
+
+`bin/bench overload`, once each, on a shared machine whose load average was between 15 and 85. The ledger balanced in every sample, and no batch was refused.
+
+| Run | Capacity | Timely goodput | Found during the step | Normal after |
+|---|---|---|---|---|
+| 100 emitters, a generator with a 2 GiB heap on the collectors' three cores | 2.25 M/s | 51% | 0 | 12 s |
+| 300 emitters, a larger heap, the collectors on two cores of their own | 1.34 M/s | 107% | 4; none for 41 s | 50 s |
+
+In the first, each emitter offered 10 MB/s against a buffer of 11 MB, and the generator stalled for seconds. The defaults are now 400 emitters and a larger heap. The second exceeds 100% because its
+capacity's interval began before the ramp had ended. In it, throughput fell to a third as the step ended and 6 million events became late. Other jobs may have taken the cores, but the nodes' logs were not kept, so the cause is unknown.

@@ -46,6 +46,11 @@ in another zone in both layouts. With other ids, the expected loss is that of a 
 - `nodes promote` does not refuse a bad placement. Replacing a voter passes through one, and two zones allow no good one.
 - The manifest reads the machine's label in an init container, because the downward API has no node labels. Its spread constraint is strict: a volume pins a voter to its first zone for good.
 
+## A slow zone
+
+Every shuffle round waits for the slowest collector, and the limit of one ejection in five left most of a slow zone in the map. `ZoneTest` failed for 6, 9 and 12 collectors. Raising the limit for any
+collectors would let scattered delays remove a third of the capacity. It is one in three only within one zone, whose loss the cluster is sized for anyway.
+
 ## Results
 
 Each ran once, on four cores of a shared machine.
