@@ -74,6 +74,7 @@ Each entry records one design decision or measurement: the problem, the options 
 - [Seeding a private database](sql-seeding.md)
 - [Detecting a sandbox schema that lacks a constraint](sql-constraints.md)
 - [Races inside deep checkouts](deep-checkouts.md)
+- [Slicing deep checkouts](slicing.md)
 
 ## Verdicts
 
