@@ -267,6 +267,9 @@ The benchmark's Redis service had hidden the costliest stack. In a profile of To
 | Kafka: a stack walk for each poll with records | 27 | One for each thread |
 | gRPC with 20 KB: the document in each message was scanned again, and the message copied three times | About 110 and 120 | The entry's clean containers, and one exact array |
 
+With all changes, one run of `bin/bench stacks --compare` on four busy cores added 192 ± 41 µs instead of 317 ± 17 with PostgreSQL, and 203 ± 29 instead of 336 ± 27 with MariaDB.
+The changes for Kafka and gRPC were not timed alone.
+
 Left: a consumer's loop never returns, so its frame is never woven and each of its commands takes a backtrace (26 µs per Kafka record). Kafka records are redacted on the
 service's threads, and `createStatement` still walks the stack.
 

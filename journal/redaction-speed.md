@@ -68,6 +68,9 @@ Median µs per 20 KB of cart lines in a loop, on a saturated machine. Each versi
 | Whitespace is looked for only after a mismatch | 30 |
 | Resume inside the containers in which a scan stopped | 27 |
 
+`RedactionBenchmark` in three alternating runs, before and after: short values 53, 51, 50 and 37, 25, 35; hexadecimal ids 55, 55, 57 and 27, 28, 27; a URL in each
+item 251, 276, 408 and 280, 257, 379. URLs still take the general rules, and are the next thing to speed up.
+
 The estimate was 10 µs. The last row's cause showed only in the service's profile: one hexadecimal id in 200 has 13 digits in a row, which stopped the scanner in most documents,
 and each level then read the same prefix again.
 
