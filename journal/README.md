@@ -53,6 +53,7 @@ Each entry records one design decision or measurement: the problem, the options 
 - [Controller recovery](controller-recovery.md)
 - [Blobs and bulk reads on the leader](controller-blobs.md)
 - [Replay scheduling](replay-scheduling.md)
+- [The indexed replay queue](replay-queue.md)
 - [Kept candidates and report variants](kept-candidates.md)
 - [Anomalies and decisions](decisions.md)
 

@@ -1,6 +1,6 @@
 # Replay scheduling
 
-The order was later changed: see [fleet-1](bugs/fleet-1.md).
+The order was later changed: see [fleet-1](bugs/fleet-1.md) and [the indexed queue](replay-queue.md).
 
 ## Problem
 

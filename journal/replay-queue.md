@@ -1,0 +1,78 @@
+# The indexed replay queue
+
+## Problem
+
+Three measurements showed that the leader ran the wrong jobs, and too few of them.
+
+- In a 30-service checkout, 118 of 120 signatures were harmless. Cache fills and trimmed logs show anomalies, so they had the highest priority.
+- Each lease ranked every job under the state's lock. With 13,800 jobs, 120 slots got 7.7 verdicts/s of a possible 109.
+- Every deep job counted as large, so only a quarter of the slots could take one without a new anomaly.
+
+To see what waits, three fleets ran against a cluster without workers, and the stored candidates were decoded. Labels come from the fleet's audit.
+
+| Capture | Options of `bin/fleet plan` | Classes |
+|---|---|---|
+| Deep | `--depth 30`, two bugs, 20 trials | 98, from only 9 pairs of traces |
+| Wide | `--services 400 --bug-copies 2 --twin-copies 2 --seed 5` | 1,063 |
+| Deep and wide | `--services 400 --depth 15-40 --seed 6`, 305 trials | About 10,000. On three saturated cores, 88 were assembled, and 65 of those were cache fills |
+
+## Order
+
+A collector has the traces and the leader has not, so the collector computes `ConflictHints`. Four shapes of accesses to the contested key are *likely harmless*: appends with trims, conditional writes of
+the whole key, blind writes of one value, and a fill.
+
+| Capture | Classes marked likely harmless | Bugs that keep an unmarked class |
+|---|---|---|
+| Deep | 93 of 98. Three of the other five are the bugs | 2 of 2 |
+| Wide | 285 of 1,063, with 33 of 228 anomalies | 68 of 68 |
+
+The shapes were chosen on these captures, so the figures are no blind score. A wrong hint costs time only: the tier has a share of the slots, and a proof in the same methods overrides it.
+
+| Wrong guess | Correction |
+|---|---|
+| Equal written values mark a harmless race | The classic lost update writes 4 twice, and a double charge sets its flag twice. A fill also loads something between its miss and its write, and changes nothing there |
+| Conditional writes are safe | Claims of different set members are write skew, in 2 of 2 such anomalies. Only a claim of the whole key counts |
+| The hint could order assemblies too | A shard sees one key, so it cannot tell a fill from a flag. Key patterns take turns instead, which needs no hint |
+
+## Structure
+
+| Option | Verdict |
+|---|---|
+| A tree of fair queues: tier, pattern, sites | Rejected. Endpoints and shared methods cut across patterns, and a tree can rank by one nesting only |
+| Rank a random sample with the old comparator | Rejected. One new bug among 100,000 jobs is not in the sample |
+| Sorted sets whose ranks are checked when they reach the front | Chosen. Replays only worsen other jobs' ranks, so a first job with a current rank is the best |
+| Move the queue out of Raft and derive it from the collectors | Rejected. Logs keep 105 s, so a race that occurs once would be lost with a leader whenever the queue is longer than that. Only the index is derived |
+
+The first version updated up to 256 outdated ranks per search. At 120,000 jobs, `status` then got no answer for a minute: it takes the fair lock once per 256 findings, behind 50 dispatchers each time. A limit of 16 lost the exact
+order in a test of 91 jobs. Searches now share 1,024 updates per 200 ms, so a small cluster gets the exact order and a large one a bounded cost. Scans hold the lock by time, and `status` counts findings without describing them.
+
+FIGURES
+
+## Skipping by proof
+
+| Conflict | Provable | Reason |
+|---|---|---|
+| Pushes with trims to a fixed length, while the list is shorter | Yes | No trim can remove an element, so the commands are appends |
+| The same on a full list | No | Two pushes before a trim return a length that no serial order gives, and a recording cannot show that a result is unused |
+| Equal cache fills | No | On their key, they equal two requests that both miss an idempotency flag |
+| Blind writes that no known code reads | No | They may carry a client's data, and the reader may be a report outside the fleet |
+
+Two trimmed lists used to be refuted even if a reader combines them by index, because runs are compared without the order of elements. They are now `inconclusive` once such a reader is known.
+
+## Pairs of callers
+
+A site includes its root endpoint, because callers differ in their locks and in what they do with a result. So N callers of one cache give N² signatures, which is most of the third capture.
+
+| Option | Verdict |
+|---|---|
+| Drop the endpoint from sites | Rejected. A safe caller's refutation would stand for an unsafe one |
+| One replay of two traces answers all their signatures on a key | Rejected. The plan depends on the conflicting accesses, and slices differ with them |
+| Inherit a refutation if no output of the slice varied | Not built. It needs a class id without callers in every witness, and a finding without a candidate |
+| Past six pairs, value-neutral conflicts share their code's signature, with a class for the rarer caller | Chosen. In `SharedCodeTest`, 190 pairs of 20 callers give at most 46 classes |
+
+This is sampling and no proof. A harm that needs one particular pair of callers, and in which no value changes, waits for a resample that has this pair. Conflicts that change a value keep every pair, and the queue replays each site of a key once before further pairs.
+
+## Occurrence counts
+
+A count rose by one when a restarted collector offered a witness again. Each variant of a report showed at least 1, and the report summed them. A deferred class also lost its counts every 5 s.
+A killed collector still loses the counts that it has not sent: a new owner cannot know which they were, and counting them again would be worse.
