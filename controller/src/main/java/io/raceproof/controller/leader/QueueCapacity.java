@@ -18,7 +18,7 @@ import io.raceproof.protocol.witness.Witness;
 record QueueCapacity(int usedCount, int totalCount, int repeatedAnomalyCount, int slotCount) {
   private static final int MIN_JOB_LIMIT = 4096;
 
-  /** Bounds the state. With the overflow, such a queue takes about 1 GiB of heap. */
+  /** Bounds the state. A job and its signature take at least 2 KiB of heap. */
   private static final int MAX_JOB_LIMIT = 128 << 10;
 
   /** About two minutes of warm refutations. */

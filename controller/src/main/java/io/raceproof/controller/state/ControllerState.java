@@ -1,5 +1,6 @@
 package io.raceproof.controller.state;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import io.raceproof.controller.blob.BlobId;
 import io.raceproof.controller.blob.BlobStore;
 import io.raceproof.controller.raft.ReplicatedState;
@@ -22,8 +23,9 @@ import java.util.concurrent.locks.ReentrantLock;
  * Everything that the controllers replicate. It changes only through {@link StateCommand}s, reads
  * no clock and iterates in insertion or key order, so equal logs give byte-identical snapshots.
  *
- * <p>A snapshot is a version byte and a length-prefixed JSON document. Candidates and proofs are
- * blobs outside the state, which holds their ids.
+ * <p>A snapshot is a version byte, a length and a JSON document. From version 4 on, the length is
+ * {@link #STREAMED_LENGTH}. Candidates and proofs are blobs outside the state, which holds their
+ * ids.
  *
  * <p>Replicas of two releases apply the same log during an upgrade. The state therefore keeps the
  * fields and transitions of its format version until {@link StateCommand.UpgradeFormat}.
@@ -35,6 +37,9 @@ public final class ControllerState implements ReplicatedState {
 
   /** The format of an empty state, and of every command but an upgrade. */
   static final byte INITIAL_FORMAT_VERSION = 2;
+
+  /** The document ends with the snapshot, so that a long queue needs no copy on the heap. */
+  private static final int STREAMED_LENGTH = -1;
 
   private final ReentrantLock lock = new ReentrantLock(/* fair= */ true);
   private final StateMigration migration;
@@ -254,8 +259,16 @@ public final class ControllerState implements ReplicatedState {
   @Override
   public void writeSnapshot(OutputStream stream) throws IOException {
     DataOutputStream output = new DataOutputStream(stream);
-    byte[] json = Json.encodeValue(tables);
     output.writeByte(formatVersion);
+    if (hasFormat(4)) {
+      output.writeInt(STREAMED_LENGTH);
+      Json.MAPPER
+          .writer()
+          .without(JsonGenerator.Feature.AUTO_CLOSE_TARGET)
+          .writeValue((OutputStream) output, tables);
+      return;
+    }
+    byte[] json = Json.encodeValue(tables);
     output.writeInt(json.length);
     output.write(json);
   }
@@ -264,7 +277,12 @@ public final class ControllerState implements ReplicatedState {
   public void readSnapshot(InputStream stream) throws IOException {
     DataInputStream input = new DataInputStream(stream);
     byte version = checkVersion(input.readByte());
-    byte[] json = input.readNBytes(input.readInt());
+    int length = input.readInt();
+    if (length == STREAMED_LENGTH) {
+      replaceTables(Json.MAPPER.readValue((InputStream) input, Tables.class), version);
+      return;
+    }
+    byte[] json = input.readNBytes(length);
     Tables decoded =
         Json.decodeValue(
             version == 1 ? migration.upgradeSnapshot(json, input) : json, Tables.class);
