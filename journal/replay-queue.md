@@ -46,7 +46,28 @@ The shapes were chosen on these captures, so the figures are no blind score. A w
 The first version updated up to 256 outdated ranks per search. At 120,000 jobs, `status` then got no answer for a minute: it takes the fair lock once per 256 findings, behind 50 dispatchers each time. A limit of 16 lost the exact
 order in a test of 91 jobs. Searches now share 1,024 updates per 200 ms, so a small cluster gets the exact order and a large one a bounded cost. Scans hold the lock by time, and `status` counts findings without describing them.
 
-FIGURES
+## Throughput
+
+All processes of a run shared three cores of a machine at load 40 to 110, so each figure is one run and a lower bound. The first column is from four cores of a similarly loaded machine.
+
+| 120 stand-in slots, which allow 109 verdicts/s | `3e4ec1ee` | Indexed |
+|---|---|---|
+| 13,000 queued jobs and 60,000 findings: verdicts/s; one lease | 7.7; 830 ms | 105; 4 ms |
+| The same: median `status`; first `status` after the leader's death | 1.6 s; 20.6 s | 0.15 s; 3.4 s |
+| 20,000 new signatures from three collectors: verdicts/s | 33.6 | 73, over 120 s instead of 200 s |
+
+The last run was bound by the collectors, whose three cores also ran everything else: at most 210 jobs waited.
+
+| `bin/bench queue`, 1,000 slots | Jobs left | Verdicts/s | Leader's CPU per verdict | Slowest `status` | Failover |
+|---|---|---|---|---|---|
+| With batched commits and bounded searches | 107,545 | 597 | 3.1 ms | 1.3 s | 8.5 s |
+| Then a longer warm-up, a flat comparator, fewer blob scans, and indexing from the queue's end | 131,648 | 561 | 1.8 ms | 1.5 s | 3.2 s |
+
+The second run had twice the machine load. Its changes were not measured one by one. In the profile between the two, blob scans had 39% of the leader's Java samples and outdated ranks 30%, and the JIT compiler used two thirds of a core.
+At 1.8 ms, 1,000 verdicts/s need 1.8 cores for the leader alone, which these runs did not have. Batching was not measured by itself. Submissions stayed near 470/s, with most of the time in the blobs' files and transfers.
+
+One `status` took 18 s in the second run's warm-up. The likely cause is a snapshot, during which no command is applied: 100,000 jobs take 176 MB and 0.6 to 1.3 CPU-s to encode, before the checksum and the fsync.
+Snapshots are now streamed, which removes two copies from the heap but not the pause. That needs a state that can be read while it changes.
 
 ## Skipping by proof
 
@@ -69,6 +90,8 @@ A site includes its root endpoint, because callers differ in their locks and in 
 | One replay of two traces answers all their signatures on a key | Rejected. The plan depends on the conflicting accesses, and slices differ with them |
 | Inherit a refutation if no output of the slice varied | Not built. It needs a class id without callers in every witness, and a finding without a candidate |
 | Past six pairs, value-neutral conflicts share their code's signature, with a class for the rarer caller | Chosen. In `SharedCodeTest`, 190 pairs of 20 callers give at most 46 classes |
+
+The third capture could not show the gain: its repetition had 9,641 classes for 408 trials against 9,974 for 305, but on saturated cores most were incomplete.
 
 This is sampling and no proof. A harm that needs one particular pair of callers, and in which no value changes, waits for a resample that has this pair. Conflicts that change a value keep every pair, and the queue replays each site of a key once before further pairs.
 
