@@ -16,7 +16,7 @@ Each replays stored candidates in one sandbox. A procfs read cost 4 to 5 µs the
 | Scan only processes that the host has written to | Rejected. Stores write to services directly, so it needs a model of each client |
 | Scan the *entry threads* of an idle JVM, and all threads of a woken one | Chosen |
 
-A JVM's futexes are private, so another process can wake it only through a thread that waits on something else. A plain service has 3 or 4 of those among about 20. The kernel's wait channel says which they are, so the rule still knows no library.
+A JVM's futexes are private, so another process can wake it only through a thread that waits on something else. A plain service has 3 or 4 of those among about 20, by estimate. The kernel's wait channel says which they are, so the rule still knows no library.
 PostgreSQL shares its futexes, so every thread of a process that is not a JVM counts.
 
 The checks go round the threads until one whole round shows no change, and a thread that has run moves to the front. The same rule applies to the processes. That replaced a list of recently active threads and a second full pass.
@@ -31,10 +31,10 @@ The host now waits for listeners, agents and plain HTTP on one selector, and hol
 | The same ten runs, side by side | 22.4 s | 10.6 s |
 | Host CPU per run of two checkouts | About 1.9 s | Not isolated |
 | procfs reads per step | About 800 by count | 210 to 245 |
-| Detector CPU per step | Not isolated | 0.75 to 1.4 ms |
+| Detector CPU per step | Not isolated | 0.75 to 1.4 ms, once warm |
 | Engine thread CPU per step, with planning and judging | Not isolated | 1.4 to 2.7 ms |
 
-The two changes were not measured apart. The goal of 1 ms per step is met by the detector alone at best. With one corpus service and PostgreSQL a step takes 143 reads and 0.7 ms. With four Spring services it takes 270 and 1.0 to 1.6 ms, partly for about 25 idle database connections.
+The two changes were not measured apart. The goal of 1 ms per step is met by the detector alone at best. With one corpus service and PostgreSQL a step takes 143 reads and 0.7 ms. With four Spring services it takes 260 to 305 and 0.9 to 1.7 ms, partly for about 25 idle database connections.
 
 Removing the entry threads fails four of the detector's five tests, and removing the output and reaper rule fails two.
 
@@ -73,10 +73,15 @@ It saves no CPU, and at most the time of the runs that it overlaps. That gain wa
 
 Measuring memory listed all processes once for each warm service, under the pool's lock and every 3 s. It now lists them once.
 
+## Checks
+
+Seven bundles of the fleet's rows 1, 11, 14, 17, 18 and 19, which cover consumers, monitors, timeouts and work after a response, reproduced in 105 of 105 reruns at a load average of about 100. The reruns shared warm processes.
+Nine flows of corpus set 4 gave 5 of 5 bugs reproduced, and no finding on the 4 correct flows was a report or an anomaly.
+
 ## What is left
 
 - A proof on warm processes spends about a fifth of its time on the fresh start. The fresh process's first request, which opens its Redis client, adds to that.
-- A warm job keeps about one core busy, and a worker has one slot for every two cores.
+- A warm job keeps about one core busy, and a worker has one slot for every two cores. Four slots instead of two on 4 cores drained one small fleet in 70 s against 73 s, with 27 starts against 18. Other work shared those cores, so that needs an idle machine.
 - Idle connections of warm services to a private SQL server are still read at each step.
 - A cold job starts PostgreSQL before its services. Both could start together.
 - Slots share no processes, so each starts its own.
