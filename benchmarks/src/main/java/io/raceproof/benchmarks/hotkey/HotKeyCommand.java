@@ -59,6 +59,7 @@ public final class HotKeyCommand implements Callable<Integer> {
     StockWorkload workload =
         new StockWorkload(options.getSeed(), distribution, endpointCount, durationMicros);
     List<Witness> witnesses = new ArrayList<>();
+    @SuppressWarnings("UnusedVariable") // Clearing it frees the shard.
     ResourceShard shard =
         new ResourceShard(
             new ShardLimits(HORIZON_MICROS, HORIZON_MICROS, /* latenessMicros= */ 0, 1L << 30),
@@ -86,8 +87,10 @@ public final class HotKeyCommand implements Callable<Integer> {
       shard.advanceTo(StockWorkload.START_MICROS + micros);
     }
     double cpuSeconds = (system.getProcessCpuTime() - excludedNanos) / 1e9;
-    ManagementFactory.getMemoryMXBean().gc();
-    long heapBytes = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+    long heapBytes = measureLiveBytes();
+    boolean evicted = shard.getEvictedThroughMicros() != 0;
+    shard = null;
+    heapBytes -= measureLiveBytes();
     long retainedCount =
         Math.min(
             accessCount,
@@ -108,11 +111,17 @@ public final class HotKeyCommand implements Callable<Integer> {
             countMissed(workload, witnesses),
             witnesses.stream().filter(witness -> !witness.missingEvidence().isEmpty()).count());
     options.printResult(result);
-    return result.missed == 0
-            && result.incompleteWitnesses == 0
-            && shard.getEvictedThroughMicros() == 0
-        ? 0
-        : 1;
+    return result.missed == 0 && result.incompleteWitnesses == 0 && !evicted ? 0 : 1;
+  }
+
+  /** The serial collector leaves dead objects in place in three of four full collections. */
+  private static long measureLiveBytes() {
+    long bytes = Long.MAX_VALUE;
+    for (int count = 0; count < 4; count++) {
+      ManagementFactory.getMemoryMXBean().gc();
+      bytes = Math.min(bytes, ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed());
+    }
+    return bytes;
   }
 
   /**
