@@ -7,7 +7,7 @@ Fixes for missed races had halved the collectors' speed: 497,000, 317,000 and 64
 and the resulting ejection started a rebuild.
 
 The targets were twice Kafka, 100 bytes per retained access, and three times the capacity on four times the cores. **The first is missed:** the result is
-[1.25 to 1.63 times Kafka](../docs/collector.md#cost). The second is met, and several processes per machine replace the third.
+[1.25 to 1.63 times Kafka](../docs/collector.md#cost). The second is met except on a single hot key, and several processes per machine replace the third.
 
 ## Roofline
 
@@ -47,6 +47,14 @@ for its advances, on a machine with a load average near 18. The four versions ra
 | Parse at offsets instead of through a reader; link and flag constants as records, whose fields the compiler folds | Split, intake and advance together: 939 to 858 ns, with both versions sharing one core |
 | Transparent huge pages | Advance: 746 to 651 ns in the steady state, with a 64 MiB young generation too. A whole cluster beside two others, while its heap grew: 627,000 without and 591,000 with them, although the two main threads fell from 1,049 to 828 ms. Kept for the steady state, on weak evidence |
 | Frames parsed from a shared buffer; no objects for skipped events or scrubbed records; no defect list for a healthy emitter | Not measured alone. Each was 1 to 2% of a profile |
+
+`bin/bench hot-key --seed 21` gives 106, 96 and 86 bytes for one key, Zipf keys and unique keys, against 134, 124 and 134 before. On one key, every entry has an
+extension and every trace an index slot. The benchmark used to count its generator, its class path and dead objects too, which added 13 to 57 bytes.
+Its speed on one key **fell** in both pairs of runs, from 386,000 and 412,000 to 303,000 and 359,000 accesses per CPU-second. Values are now decoded on each use, which is the likely cause.
+That is 0.15 cores at 50,000 accesses/s. The other two distributions moved by -11% to +26%.
+
+With `--late-percent 5`, one run of the whole cluster at 500,000 events/s found all 20 planted conflicts, after a median of 2.0 s, and its ledger balanced. Its
+549,000 events per CPU-second came from four cores at a load average near 60, and compare with nothing above.
 
 **Equivalence.** Every version published the same numbers of witnesses, classes and occurrences: 9,574, 334 and 18,951, or 10,701, 332 and 18,652 with late accesses.
 `PruningTest` and `ArrivalOrderTest` compare the classes with all pairs, and `AccessStorageTest` compares the log and its indexes with maps. No stored or
