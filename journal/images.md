@@ -43,3 +43,13 @@ One sender per webhook URL runs on its own task, since a timeout of 10 s on a sh
 accepted it. Storing a mark per receiver would avoid repeats after a leader change, but needs a new state format, and delivery was already at least once.
 
 Loading 400 services with 20 variables each from 40 files took 0.56, 0.59 and 0.67 CPU-seconds in a new JVM (1.0 to 1.6 s of wall time on two busy cores).
+
+With 50,000 findings, 1,000 of them reports, a query on an in-memory leader took 352, 412, 672 and 978 ms of CPU time when it described and sorted all findings, and 40 to 51 ms when it shared
+the previous listing. A page makes two queries and reads the status (71 to 195 ms). Only the first query in 5 s now pays the larger figure. An index by owner would need
+maintenance at each transition and each change of the catalog, and was not built.
+
+## Runs
+
+On two cores of an overloaded machine, `verify --chart` confirmed the oversell 81 s and the double charge 95 s after their first occurrences, with one slot. The reordered event was an anomaly:
+the replay reproduced it, but production's record did not show that order. The script therefore did not reach its last step, which was run by hand on the same cluster:
+all three findings were `fixed` about a minute after the push. A dry run under the `restricted` Pod Security Standard accepted every pod except the worker's.
