@@ -138,6 +138,7 @@ and recorded 5 s. One advance of the watermark then blocked the collector's thre
 - A delay that a rebuild or the others' saturation explains ejects nobody below 8 s.
 
 The discount costs the simulation up to 6 points, where storage is the only limit. A stall of all disks for 6.5 s also started a needless pause, until stalls were left out of the mean throughput.
+So did a burst of 6 MB at an idle cluster, until the first 3 s of a congestion assumed at least 512 KiB/s per collector. Cold JVMs that get 468,000 events/s from their first second still pause for about 2 s.
 
 ### Map changes
 
@@ -155,3 +156,6 @@ an index would skip almost none. Only a second copy in partition order would, fo
 
 In the first, each emitter offered 10 MB/s against a buffer of 11 MB, and the generator stalled for seconds. The defaults are now 400 emitters and a larger heap. The second exceeds 100% because its
 capacity's interval began before the ramp had ended. In it, throughput fell to a third as the step ended and 6 million events became late. Other jobs may have taken the cores, but the nodes' logs were not kept, so the cause is unknown.
+
+With 468,000 events/s on three one-core collectors, one was killed and restarted after 60 s. Nothing was sampled out and all 480 races were leased, the slowest after 22 s. `3e4ec1ee` had leased 290 and ejected the
+restarted collector twice, on a busier machine. The faster shards contribute to that.

@@ -25,6 +25,11 @@ final class ClusterLoad {
   private static final long SETTLED_MICROS = 8_000_000;
   private static final double STALL_SHARE = 0.1;
 
+  /** Assumed of a briefly congested collector, so that a burst at an idle one starts no pause. */
+  private static final long MIN_BYTES_PER_SECOND = 512 << 10;
+
+  private static final long BRIEF_CONGESTION_MICROS = 3_000_000;
+
   /** About the length of a batch without events. Sampling does not remove it. */
   static final int EMPTY_BATCH_BYTES = 256;
 
@@ -45,6 +50,7 @@ final class ClusterLoad {
   private long maxBacklogBytes;
   private long blockingBytes;
   private long offeredBytesPerSecond;
+  private int reportCount;
   private boolean coordinator;
 
   ClusterLoad(Peers peers) {
@@ -66,7 +72,7 @@ final class ClusterLoad {
     blockingBytes = 0;
     offeredBytesPerSecond = 0;
     long storedBytesPerSecond = 0;
-    int reportCount = 0;
+    reportCount = 0;
     int connectedCount = 0;
     int congestedCount = 0;
     coordinator = false;
@@ -138,6 +144,9 @@ final class ClusterLoad {
     if (offeredBytesPerSecond > capacity) {
       double confidence = Math.min(1, congestedThroughput.getWeight() / SETTLED_MICROS);
       capacity *= MIN_SUSTAINED_SHARE + (1 - MIN_SUSTAINED_SHARE) * confidence * confidence;
+    }
+    if (congestedThroughput.getWeight() < BRIEF_CONGESTION_MICROS) {
+      capacity = Math.max(capacity, (double) MIN_BYTES_PER_SECOND * reportCount);
     }
     return Math.max(1, Math.max(capacity, meanThroughput.getRatio()));
   }

@@ -201,6 +201,27 @@ class OverloadTest {
     assertThat(simulation.finishHistory().violations).isEmpty();
   }
 
+  @Test
+  void burstAtAnIdleAndBrieflySlowClusterStartsNoSampling() {
+    Simulation simulation = new Simulation(1, Mutation.NONE);
+    SimulatedCluster cluster = simulation.cluster;
+    for (SimulatedCollector collector : cluster.collectors) {
+      collector.diskDelayMicros = SECOND * 7 / 10;
+      cluster.queue.scheduleTask(SECOND * 3 / 2, () -> collector.diskDelayMicros = 0);
+    }
+
+    for (int count = 0; count < 200; count++) {
+      byte[] body = new byte[count < 40 ? 150_000 : 0];
+      cluster.queue.random.nextBytes(body);
+      simulation.workload.emitRead(
+          cluster.emitters.get(count % cluster.emitters.size()), Bytes.wrap(body));
+      cluster.queue.runFor(SECOND / 20);
+    }
+
+    assertThat(cluster.emitters).allMatch(emitter -> emitter.session.getLedger().sampledOut() == 0);
+    assertThat(simulation.finishHistory().violations).isEmpty();
+  }
+
   /** Returns the cluster's capacity in bytes per second. */
   private static int limitDisks(SimulatedCluster cluster) {
     cluster.collectors.forEach(collector -> collector.getDisk().bytesPerSecond = 1 << 20);
