@@ -69,6 +69,11 @@ At 1.8 ms, 1,000 verdicts/s need 1.8 cores for the leader alone, which these run
 One `status` took 18 s in the second run's warm-up. The likely cause is a snapshot, during which no command is applied: 100,000 jobs take 176 MB and 0.6 to 1.3 CPU-s to encode, before the checksum and the fsync.
 Snapshots are now streamed, which removes two copies from the heap but not the pause. That needs a state that can be read while it changes.
 
+## Preemption
+
+In a 15-service checkout with one starved slot, the bug was leased first, and after 90 s was preempted by another job of the same checkout. That job had one slow service fewer, and would have been as slow.
+A job now preempts only if its endpoints had no slow replay, and needs an anomaly if its services had one.
+
 ## Skipping by proof
 
 | Conflict | Provable | Reason |

@@ -135,7 +135,16 @@ final class JobSelector {
         .flatMap(tier -> index.listFirstJobs(tier, MAX_PREEMPTING_CANDIDATE_COUNT).stream())
         .filter(job -> job.priority().isUntested() && state.getJobs().findJob(job.id()).isPresent())
         .filter(job -> !now.isBefore(job.enqueuedAt().plus(PREEMPTING_WAIT)))
-        .anyMatch(job -> getCost(state, job).compareTo(runningCost) < 0);
+        .anyMatch(job -> mayPreempt(job, getCost(state, job), runningCost));
+  }
+
+  /**
+   * A job of slow endpoints would be slow too, and only an anomaly is worth a slow service's slot.
+   */
+  private static boolean mayPreempt(Job job, SlotUsage.Cost cost, SlotUsage.Cost runningCost) {
+    return cost.compareTo(runningCost) < 0
+        && cost.endpointMinutes() == 0
+        && (cost.serviceMinutes() == 0 || job.witnessClass().isAnomalous());
   }
 
   private SlotUsage.Cost getCost(ControllerState state, Job job) {

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.cluster.ReplayJob;
 import io.raceproof.protocol.cluster.ReplayQueue;
+import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.witness.Anomaly;
+import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.Witness;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -63,6 +65,21 @@ class SlowReplayTest {
     assertThat(verdictSeconds).containsOnlyKeys(healthy);
   }
 
+  /** All jobs of one checkout have its first service, and the others would be just as slow. */
+  @ParameterizedTest
+  @CsvSource({"1, OVERWRITTEN_READ", "2, NONE"})
+  void slowProofIsNotPreemptedByTheOtherJobsOfItsCheckout(int endpointId, Anomaly anomaly)
+      throws IOException {
+    Witness bug = createAnomaly(1);
+    submitCheckoutJob(bug, List.of("gateway", "stock"), 1);
+    submitCheckoutJob(createWitness(2, 1, anomaly), List.of("gateway", "session"), endpointId);
+
+    runWorker(1, 110);
+
+    assertThat(verdictSeconds).containsOnlyKeys(bug);
+    assertThat(preemptionCount).isZero();
+  }
+
   @Test
   void slowJobEndsDespiteAStreamOfNewClasses() throws IOException {
     Witness slow = createAnomaly(1);
@@ -92,6 +109,20 @@ class SlowReplayTest {
       throws IOException {
     durations.put(witness, durationSeconds);
     leader.submitCandidate(Samples.createCandidate(witness, service, "build-1", endpointId));
+  }
+
+  /** Each of the two requests accesses the key in one of {@code services}. */
+  private void submitCheckoutJob(Witness witness, List<String> services, int endpointId)
+      throws IOException {
+    durations.put(witness, 100);
+    List<Trace> traces = new ArrayList<>();
+    for (String service : services) {
+      traces.add(
+          Samples.createCandidate(witness, service, "build-1", endpointId)
+              .traces()
+              .get(traces.size()));
+    }
+    leader.submitCandidate(new Candidate(witness, traces, List.of()));
   }
 
   private void runWorker(int slotCount, int secondCount) throws IOException {
