@@ -83,6 +83,8 @@ A job now preempts only if its endpoints had no slow replay, and needs an anomal
 | Equal cache fills | No | On their key, they equal two requests that both miss an idempotency flag |
 | Blind writes that no known code reads | No | They may carry a client's data, and the reader may be a report outside the fleet |
 
+In the deep capture, the accesses of 64 of 98 classes now commute, against 10 before.
+
 Two trimmed lists used to be refuted even if a reader combines them by index, because runs are compared without the order of elements. They are now `inconclusive` once such a reader is known.
 
 ## Pairs of callers
