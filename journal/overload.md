@@ -153,9 +153,13 @@ an index would skip almost none. Only a second copy in partition order would, fo
 |---|---|---|---|---|
 | 100 emitters, a generator with a 2 GiB heap on the collectors' three cores | 2.25 M/s | 51% | 0 | 12 s |
 | 300 emitters, a larger heap, the collectors on two cores of their own | 1.34 M/s | 107% | 4; none for 41 s | 50 s |
+| The same, at a load average of 26 to 35 | 1.14 M/s | 137% | 15; none for 27 s | 5 s |
 
-In the first, each emitter offered 10 MB/s against a buffer of 11 MB, and the generator stalled for seconds. The defaults are now 400 emitters and a larger heap. The second exceeds 100% because its
-capacity's interval began before the ramp had ended. In it, throughput fell to a third as the step ended and 6 million events became late. Other jobs may have taken the cores, but the nodes' logs were not kept, so the cause is unknown.
+In the first, each emitter offered 10 MB/s against a buffer of 11 MB, and the generator stalled for seconds. The defaults are now 400 emitters and a larger heap. The others exceed 100%, so they underestimated
+the capacity, probably because the shortened warm-up ended before the ramp and the compilation had. In the second, throughput fell to a third as the step ended and 6 million events became late. Other jobs may have taken the cores, but the nodes' logs were not kept, so the cause is unknown.
 
 With 468,000 events/s on three one-core collectors, one was killed and restarted after 60 s. Nothing was sampled out and all 480 races were leased, the slowest after 22 s. `3e4ec1ee` had leased 290 and ejected the
 restarted collector twice, on a busier machine. The faster shards contribute to that.
+
+10,000 nearly idle emitters had caused up to 106,000 refusals/s on eight cores. On four cores they now sent 10,000 batches/s instead of 40,000, none was refused, and all 688 races were leased
+through a rolling deploy and the leader's loss. The longer batch interval was not measured apart from the credits.
