@@ -156,7 +156,7 @@ an index would skip almost none. Only a second copy in partition order would, fo
 | The same, at a load average of 26 to 35 | 1.14 M/s | 137% | 15; none for 27 s | 5 s |
 
 In the first, each emitter offered 10 MB/s against a buffer of 11 MB, and the generator stalled for seconds. The defaults are now 400 emitters and a larger heap. The others exceed 100%, so they underestimated
-the capacity, probably because the shortened warm-up ended before the ramp and the compilation had. In the second, throughput fell to a third as the step ended and 6 million events became late. Other jobs may have taken the cores, but the nodes' logs were not kept, so the cause is unknown.
+the capacity, for a reason that is not known: the ramp had not ended in the second, but it had in the third. In the second, throughput fell to a third as the step ended and 6 million events became late. Other jobs may have taken the cores, but the nodes' logs were not kept, so the cause is unknown.
 
 With 468,000 events/s on three one-core collectors, one was killed and restarted after 60 s. Nothing was sampled out and all 480 races were leased, the slowest after 22 s. `3e4ec1ee` had leased 290 and ejected the
 restarted collector twice, on a busier machine. The faster shards contribute to that.
