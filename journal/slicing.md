@@ -40,6 +40,14 @@ Production's order runs first in the recorded scope, because any other schedule 
 With one bug and one slot on four busy cores, the sandboxes had used 48 CPU-s at the report at depth 40 (8 processes), and 57 at depth 5 (5 processes). The second figure includes a twin's job that ran first,
 so the pair bounds nothing about one proof.
 
+## Checks
+
+| Run, on four busy cores | Result |
+|---|---|
+| Row 90 at depth 8: `unguarded`, `ignored-conflict`, `caller-retry`, `caller-monitor` | Both bugs reported, no false report, queue drained |
+| Its two bundles, both cut below callers, 50 copies each in one `raceproof replay` | 100 of 100 reproduced. Both are cleared on the fixed build, whose fixes are in the second caller |
+| Eight flows of corpus set 7 that cross services | 3 of 3 bugs, no false report. None needs more than three processes, so none was sliced |
+
 ## Wrong guesses
 
 - I took the checker's rejections for a fault in the outside order, and traced its edges for three runs. They came from the relaxed scope, which ignores those edges by design.
@@ -49,6 +57,8 @@ so the pair bounds nothing about one proof.
 
 ## What remains
 
+- Slicing starts from five processes. With 15 hops in three processes, a lost update ran whole, with over 160 steps, and the checker twice rejected its schedule for an outside order. The cause was not found.
+  A limit on live entries would slice such traces too, but would also change long chains and retry loops, on which it was not tested.
 - A twin that refuses a request needs every service after the refusal, because that request has no recorded reply there: 18 to 21 processes in the fleet. If production refused both, nothing shows the final charge, and the twin is `inconclusive`.
 - A lock in a sibling's memory ended as `inconclusive` after 160 schedules in the feasible scope. It is never reported.
 - Two bugs in one checkout are coupled, so each one's job runs both paths, and the oracle judges the other's harm too.
