@@ -270,6 +270,20 @@ The benchmark's Redis service had hidden the costliest stack. In a profile of To
 With all changes, one run of `bin/bench stacks --compare` on four busy cores added 192 ± 41 µs instead of 317 ± 17 with PostgreSQL, and 203 ± 29 instead of 336 ± 27 with MariaDB.
 The changes for Kafka and gRPC were not timed alone.
 
+All stacks then ran at once on a 32-vCPU machine, with both builds in alternating rounds. Most compilers were far from idle, so only the pairs compare. Added µs, before and after:
+
+| Stack | Small bodies | 20 KB |
+|---|---|---|
+| Tomcat alone | 65, 56 | 351, 266 |
+| Jedis | 166, 105 | 820, 626 |
+| Redisson | 286, 236 | 1,186, 868 |
+| PostgreSQL | 605, 303 | 1,224, 839 |
+| MariaDB | 305, 180 | 1,152, 767 |
+| JDK HTTP client | 283, 233 | 1,382, 1,031 |
+| gRPC | 439, 334 | 1,816, 1,328 |
+| Kafka | 458, 501: no gain shown | 1,741, 1,255 |
+| RabbitMQ | 165, 171: no gain shown | 1,383, 1,046 |
+
 Left: a consumer's loop never returns, so its frame is never woven and each of its commands takes a backtrace (26 µs per Kafka record). Kafka records are redacted on the
 service's threads, and `createStatement` still walks the stack.
 
