@@ -7,10 +7,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.raftlog.RaftLog;
@@ -133,13 +136,26 @@ final class RaftScrubber {
     return byteCount;
   }
 
+  /** Omits empty files, because Ratis deletes an empty open segment when it matches its name. */
+  private static List<LogSegmentPath> listSegments(RaftServer.Division division)
+      throws IOException {
+    try (Stream<Path> files =
+        Files.list(division.getRaftStorage().getStorageDir().getCurrentDir().toPath())) {
+      return files
+          .filter(file -> file.toFile().length() > 0)
+          .flatMap(file -> Stream.ofNullable(LogSegmentPath.matchLogSegment(file)))
+          .sorted(Comparator.comparing(LogSegmentPath::getStartEnd))
+          .toList();
+    }
+  }
+
   private static long verifyLog(RaftServer.Division division, Set<Path> unreadable)
       throws IOException {
     long byteCount = 0;
     long flushIndex = division.getRaftLog().getFlushIndex();
     AtomicLong lastIndex = new AtomicLong(-1);
     Path lastFile = null;
-    for (LogSegmentPath segment : LogSegmentPath.getLogSegmentPaths(division.getRaftStorage())) {
+    for (LogSegmentPath segment : listSegments(division)) {
       lastFile = segment.getPath();
       try {
         byteCount += Files.size(lastFile);

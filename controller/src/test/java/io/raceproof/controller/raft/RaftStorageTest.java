@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -34,6 +35,26 @@ class RaftStorageTest {
 
       cluster.waitForCommands(IntStream.range(0, 5), "a");
       assertThat(directory.toFile().list()).containsExactly(name);
+    }
+  }
+
+  /** A segment is empty between its creation and its first write. */
+  @Test
+  void scrubbingKeepsAnEmptyOpenSegment() throws IOException {
+    try (RaftCluster cluster = new RaftCluster(directory, "a")) {
+      cluster.commitRange(0, 40);
+      Path segment = findNewestFile(directory, "log_inprogress_\\d+");
+      Path empty = Files.createFile(segment.resolveSibling("log_inprogress_9999"));
+      // The count of corrupt files shows that passes have run.
+      try (RandomAccessFile output = new RandomAccessFile(segment.toFile(), "rw")) {
+        output.seek(100);
+        output.writeLong(-1);
+      }
+      await()
+          .atMost(RaftCluster.TIMEOUT)
+          .until(() -> cluster.getNode("a").getCorruptFileCount() > 0);
+
+      assertThat(empty).exists();
     }
   }
 
