@@ -83,6 +83,8 @@ abstract class ImageFixture {
         if (header.isLink() || header.isSymbolicLink()) {
           header.setLinkName(parts[1]);
         }
+        // The default is the current time, which would give equal content another digest.
+        header.setModTime(0);
         tar.putArchiveEntry(header);
         tar.write(content);
         tar.closeArchiveEntry();
