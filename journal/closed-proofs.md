@@ -63,6 +63,10 @@ The first score of set 7 had two false reports, and each narrowed a proof. Neith
 The other option for the bucket was to require that the refused request would write something else. It was rejected unbuilt: a stock service's endpoint often writes nothing but the stock.
 A limiter that refuses with another status is still reported.
 
+An independent test then found a third. Both requests make all their writes, and the result of the last one makes a caller answer `200 {"ok":false}`. With equal writes, a request counted as accepted whatever it answered.
+An oversell's clients and a lost write's victim must now get their solo answer, apart from values that a store returned. That costs one of the 117 recorded proofs, `layawaycredit`, whose answer has a counter plus a constant.
+Exempting all numbers would keep it, but `{"ok":0}` is a number too.
+
 A net amount that matches no serial order is not proven. Without a declared amount field, a soft limit with a charge and an automatic top-up both have it.
 
 Deleting the rule for missing writes let the count of work clear a workflow that nobody completes. A cell now counts work only if the run adds an event to it.

@@ -277,6 +277,27 @@ class ProofsTest {
     assertThat(scenario.judgeAllInterleavings(true)).noneMatch(Judgments::isProven);
   }
 
+  /** Both requests make the same writes, and only the answer shows that a second check refuses. */
+  @ParameterizedTest
+  @CsvSource({"1, ANOMALY", "2, PROVEN"})
+  void doesNotProveAnOversellIfALaterCheckRefusesAClient(long maxClaims, Judgments.State expected) {
+    ModelScenario scenario =
+        ModelScenario.createTwin("two checks")
+            .withValue("stock:s1", 1)
+            .withRequests(
+                "/buy?sku=s1&user=",
+                USERS,
+                (client, user) -> {
+                  long stock = client.getNumber("stock:s1");
+                  if (stock < 1) {
+                    return client.refuseRequest(409);
+                  }
+                  client.set("stock:s1", stock - 1);
+                  return "{\"ok\":%b}".formatted(client.increment("claims:s1", 1) <= maxClaims);
+                });
+    assertThat(Judgments.getState(scenario.judgeAllInterleavings(false))).isEqualTo(expected);
+  }
+
   private static ModelScenario createLastUnit(String sku) {
     return ModelScenario.createTwin("the last unit")
         .withValue("stock:" + sku, 1)

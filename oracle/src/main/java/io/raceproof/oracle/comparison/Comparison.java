@@ -513,6 +513,17 @@ public final class Comparison {
   }
 
   /** Whether {@code actor} gets a status of 400 or above in {@code run}. */
+  /**
+   * Whether {@code actor} does its work and is told what it is told alone, apart from values that a
+   * store returned. An actor that makes all its writes can still be refused by a later check.
+   */
+  public boolean isToldOfSuccess(int actor) {
+    return getAcceptance(actor) == Acceptance.ACCEPTED
+        && !suspect.getBehavior(actor).hasOtherDecision(getSoloBehavior(actor))
+        && !hasErrorStatus(suspect, actor)
+        && !isReadOnly(actor);
+  }
+
   public boolean hasErrorStatus(Observation run, int actor) {
     return Acceptance.hasStatus(run.getBehavior(actor), status -> status >= 400);
   }

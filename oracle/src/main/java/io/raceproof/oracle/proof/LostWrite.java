@@ -1,6 +1,5 @@
 package io.raceproof.oracle.proof;
 
-import io.raceproof.oracle.comparison.Acceptance;
 import io.raceproof.oracle.comparison.Amounts;
 import io.raceproof.oracle.comparison.Comparison;
 import io.raceproof.oracle.comparison.Edge;
@@ -44,7 +43,7 @@ record LostWrite(Comparison comparison, Violation violation) {
                         && (dropped ? isRefusedByStore(cell, victim) : isReplaced(cell, victim)))
             .toList();
     if (lost.isEmpty()
-        || !isAcknowledged(victim)
+        || !comparison.isToldOfSuccess(victim)
         || comparison.matchesReference()
         || !new Healing(comparison).isPermanent(lost.get(0))) {
       return Optional.empty();
@@ -76,13 +75,6 @@ record LostWrite(Comparison comparison, Violation violation) {
         .filter(cell -> holdsOwnData(cell, victim))
         .findFirst()
         .map(cell -> ProvenHarm.ofLow(ProofKind.LOST_WRITE, attribution.nameCell(cell), List.of()));
-  }
-
-  /** A request with a safe method promises its client no write. */
-  private boolean isAcknowledged(int victim) {
-    return comparison.getAcceptance(victim) == Acceptance.ACCEPTED
-        && !comparison.hasErrorStatus(comparison.getSuspect(), victim)
-        && !comparison.isReadOnly(victim);
   }
 
   /**

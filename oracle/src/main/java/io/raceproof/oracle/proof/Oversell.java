@@ -1,6 +1,5 @@
 package io.raceproof.oracle.proof;
 
-import io.raceproof.oracle.comparison.Acceptance;
 import io.raceproof.oracle.comparison.Amounts;
 import io.raceproof.oracle.comparison.Comparison;
 import io.raceproof.oracle.comparison.Phrases;
@@ -69,13 +68,7 @@ record Oversell(Comparison comparison, Violation violation, DoubleWins wins) {
   private boolean acceptsRefusedClients() {
     return wins.refusals().size() == comparison.listFullRuns().size()
         && wins.refusals().stream().allMatch(Refusal::isAnswered)
-        && comparison
-            .streamActors()
-            .allMatch(
-                actor ->
-                    comparison.getAcceptance(actor) == Acceptance.ACCEPTED
-                        && !comparison.isReadOnly(actor)
-                        && !comparison.hasErrorStatus(comparison.getSuspect(), actor));
+        && comparison.streamActors().allMatch(comparison::isToldOfSuccess);
   }
 
   private Optional<Cell> findNegativeQuantity() {
