@@ -1,6 +1,7 @@
 package io.raceproof.replay.plan;
 
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.http.HttpHeader;
 import io.raceproof.protocol.http.RecordedResponse;
 import java.util.Collection;
 import java.util.HashMap;
@@ -12,19 +13,30 @@ public final class ResponseShapes {
 
   private ResponseShapes() {}
 
-  /** Returns the status and the fields, named as in {@link HttpFields}. */
+  /** Returns the status, the headers, and the fields, named as in {@link HttpFields}. */
   public static Map<String, String> describeResponse(Event entry) {
-    return addStatus(HttpFields.parseResponse(entry), entry);
+    return addStatus(parseFieldsAndHeaders(entry), entry);
   }
 
   /** As {@link #describeResponse}, without numbers, ids and the values of the entry's request. */
   public static Map<String, String> describeShape(Event entry) {
     Collection<String> ownValues = HttpFields.parseRequest(entry).values();
-    Map<String, String> fields = HttpFields.parseResponse(entry);
+    Map<String, String> fields = parseFieldsAndHeaders(entry);
     fields.replaceAll(
         (name, value) ->
             ownValues.contains(value) || value.chars().anyMatch(Character::isDigit) ? "" : value);
     return addStatus(fields, entry);
+  }
+
+  /** A caller may branch on a header alone, as on {@code Idempotent-Replayed}. */
+  private static Map<String, String> parseFieldsAndHeaders(Event entry) {
+    Map<String, String> fields = HttpFields.parseResponse(entry);
+    Map<String, Integer> countsByName = new HashMap<>();
+    for (HttpHeader header : RecordedResponse.decode(entry.operation().response()).headers()) {
+      int occurrence = countsByName.merge(header.name(), 1, Integer::sum);
+      fields.put("header." + header.name() + "[" + occurrence + "]", header.value());
+    }
+    return fields;
   }
 
   private static Map<String, String> addStatus(Map<String, String> fields, Event entry) {
