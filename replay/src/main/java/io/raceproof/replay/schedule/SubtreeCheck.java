@@ -5,6 +5,7 @@ import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.protocol.run.Run;
 import io.raceproof.protocol.run.RunStep;
 import io.raceproof.protocol.run.StoreState;
@@ -151,8 +152,11 @@ final class SubtreeCheck {
 
   private static String describeArguments(Event outgoing) {
     Bytes request = outgoing.operation().request();
-    return outgoing.kind() == EventKind.CALL
-        ? HttpFields.parseRequest(outgoing).toString()
-        : request.toUtf8();
+    if (outgoing.kind() != EventKind.CALL) {
+      return request.toUtf8();
+    }
+    // An omitted callee may branch on the method or on a header alone.
+    RecordedRequest call = RecordedRequest.decode(request);
+    return call.method() + " " + call.headers() + " " + HttpFields.parseRequest(outgoing);
   }
 }
