@@ -46,3 +46,32 @@ A word that the request supplies becomes a wildcard, so both outcomes had the ke
 - During a rolling upgrade, `decide` on a report says that it "has no reproduced outcome to decide", and not that the upgrade is unfinished.
 - Under old controllers, an anomaly's reason reads "Is that a bug?. To decide it".
 - `occurrence_count` rose by one without traffic when a restart replayed a witness. It missed the four races of the seconds before two nodes were killed.
+
+## Slicing, shared signatures and credits
+
+A second tester, also a model that had written none of the code, checked `740b2762` on real processes and repeated wrong answers on the code before slicing.
+Its 29 model-labelled flows are `cases/verdicts/cases_sliced.py` and `cases_sharedcode.py`. Most cross six or seven Spring Boot services on Redis. Each ran once, with four racing pairs.
+
+| Scenario | Result | Before slicing |
+|---|---|---|
+| A callee says "already exists" only in a response header, and the caller charges otherwise | **`refuted`.** Fixed | Reported |
+| The same in a request header of the slice's outgoing call | **`refuted`.** Fixed | Reported |
+| A sibling refuses duplicates by a stored document, with a lost update behind it | **Reported**, although the balance is a serial order's. Open | See below |
+| A later `INCR` admits one request, and the other gets `200 {"ok":false}` | **Reported** as an oversell, also in one service | The same |
+| A copy of another service's `INCR` result, written in reverse order | **`refuted`.** The stub repeats its recorded numbers, so the reversed serial order equals the harm | The same |
+| Appends of a counter's results in reverse order; equal writes that differ past a threshold | **`refuted`** | The same |
+| A lost debit, an ignored compare-and-set, and three duplicate charges behind a fill | Reproduced | Not run |
+| A check far from its limit; parallel trimmed lists | `inconclusive` | Not run |
+| Ten flows with a far lock, gate, ignored refusal or repair | No report | Not run |
+| Two of eight callers of one flag charge twice, after their shared signature was refuted | Reported | Not run in this form |
+| Three collectors killed and restarted in turn, during 400,000 events from an agent of `3e4ec1ee` and a current one. Once with collectors of each version | Emitted, acknowledged and analyzed events equaled the client's count. No window was incomplete, and all 16 planted races were reported each time | |
+| 102,942 generated entries through the old and the new `Redactor`, of which 75,517 were changed | Equal output | |
+| Three exports, their reports, and webhooks by owner from an included CRLF file, with one failing receiver | No original user id. Each team got its own reports | |
+| `catalog import` with CRLF, UTF-16, anchors, Secrets and five bad inputs | As documented | |
+
+Both header faults had one cause. The key looked like a cache fill, so one entry ran alone, and its outputs were compared without headers. With a flag that is no fill, production's order ran first and proved the race.
+
+The document guard also looks like a cache fill. Its stub admits the duplicate in the serial references, which then debit twice. The flow does race, since another interleaving debits twice,
+but the report's serial outcome cannot occur. A recording with two misses cannot tell a guard from a cache. A fix would run each omitted fill once with a hit before a proof counts.
+
+Not tested: SQL, brokers and consumers in a slice, overload and sampling, and secrets that a sandbox computes.
