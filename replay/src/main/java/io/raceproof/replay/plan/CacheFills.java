@@ -99,8 +99,8 @@ final class CacheFills {
   }
 
   /**
-   * Whether {@code value} is a document, the result of one of {@code loads} or a part of the
-   * handler's response. A flag may equal any of them by chance, so 0 and 1 never count.
+   * Whether {@code value} is the result of one of {@code loads} or a part of the handler's
+   * response. A flag may equal any of them by chance, so 0 and 1 never count.
    */
   private boolean isLoaded(ValueSummary value, List<Event> loads, Event fill) {
     if (value.kind() == ValueSummary.Kind.NUMBER && Math.abs(value.number()) <= 1) {
@@ -111,8 +111,7 @@ final class CacheFills {
             .filter(Events::isHttpExchange)
             .flatMap(exchange -> HttpFields.parseResponse(exchange).values().stream())
             .map(text -> ValueSummary.of(Bytes.ofUtf8(text)));
-    return value.kind() == ValueSummary.Kind.DOCUMENT
-        || Stream.concat(InertKeys.streamUses(loads).map(use -> use.access().before()), replied)
-            .anyMatch(value::isKnownEqual);
+    return Stream.concat(InertKeys.streamUses(loads).map(use -> use.access().before()), replied)
+        .anyMatch(value::isKnownEqual);
   }
 }
