@@ -211,3 +211,42 @@ A reviewer, a model and the author of none of these changes, read the diffs. It 
 | `Simulation`, `SimulatedCluster`, `SimulatedDisk`, `SimulatedEmitter` | As strict. The collector count is now drawn before `Workload` is constructed, which draws nothing |
 | `ConflictCheck` | As strict: an `anomaly` was `confirmed` or `inconclusive`, and both counted as verdicts. Missing events forbid it too, and a planted race still needs `confirmed` |
 | `RaceDriver` (395141fa), read by another model that did not write it | As strict. The configuration declares the balances `business`, so that their lost writes are reports under the closed list of proofs. The workload, timing, limits and the demand for `confirmed` are unchanged |
+
+## Changes from 1ed453c0 to 7182d317
+
+A reviewer, a model and the author of none of these changes, read the diffs below. It ran none of these tests.
+
+| Test | Verdict |
+|---|---|
+| `OverloadTest` | Stricter: seeds 2 to 8 must now pass, under the same loads and throughput bounds. "No refusal" replaces "some refusal", which follows [credits](overload.md), and a new test has the refusals of earlier emitters |
+| `SimulatedCollector` | As strict, with a gap: the new analysis worker has no delay in `createWorker`, so no seed varies its timing |
+| `SimulatedEmitter`, `History`, `RecordingProxy` | As strict: they gain the earlier protocol, a count of timely bytes and the credit flag |
+| `SamplingPolicyTest`, deleted | Sound: its subject, `isMostTrafficOld`, is gone. The new policy has no unit test in `collector.ingest`; the simulation exercises it |
+| `EmitterSessionTest` | As strict: still exactly 20 gaps, each of them now wholly outside the slice |
+| `ReplaySchedulingTest` | Looser, and [deliberate](replay-queue.md): the limit on large jobs was removed, and with it the assertion that they leave a slot for a small job |
+| `BacklogTest`, `Samples`, `CandidateAssemblerTest`, `OfferBacklogTest`, `FrameReaderTest`, `ReportFormatTest`, `SilenceAnnouncerTest`, `ProcessReuseIT`, `CounterAttemptsTest`, `ModelClient` | As strict: new parameters or sample values, and the same assertions |
+| `WebhookSenderTest` | Slightly looser: the withdrawal's test checks a callback, where it checked the call of `markAnnounced` |
+| `RecordedCorpusTest` | Looser, with a [sound reason](closed-proofs.md): set 4 needs 26 proofs instead of 27, the cost of fixing a false report |
+| `ModuleBoundariesIT` | Stricter: the exemption for `replay.redact` is gone |
+| `SlicedCheckoutIT` (41f89b76) | **Looser, without a stated reason.** An oversell replaced the lost update below a long chain, where it could have been added. Only the case `deeplostdebit` remains for a deep lost update. The bundle's three live services instead of one follow the design, and `chain-forced` is a new negative case. But that case has only to be unconfirmed, which also holds if it has no finding |
+| `cases/groups.tsv` | Stricter: one case left the open groups, and only new ones entered |
+
+### Benchmarks and figures
+
+| Subject | Verdict |
+|---|---|
+| `Rounds` | All variants get the same pinning, forks and discarded rounds. Events that are dropped during the warm-up no longer fail the run |
+| `HotKeyCommand` | It now subtracts the heap that remains without the shard, so its bytes per access are not comparable with earlier ones |
+| `IngestCommand`, `Traffic`, `BatchCycle`, `PlantedConflicts` | The default traffic is unchanged. The manual states the unequal warm-ups, and that Kafka fell behind in two of three runs |
+| Overload figures | The manual omitted the worst of the journal's three real runs, and the periods without a found conflict. **Both were added.** Its simulated ranges differ from the journal's last row by up to 3 points |
+| Corpus scores | The manual's table predates 39409b47, which costs set 4 one recorded proof |
+
+### Isolation
+
+| Check | Result |
+|---|---|
+| Seven layers through `Layer` and `RootFileSystem`: `..`, an absolute name, writes below absolute and relative links, a hard link to an outside file, whiteouts below a link, a file over a link | Two were refused and five unpacked. The outside directory was unchanged |
+| Six build ids with a registry, a path, a query or a newline | Each gave an empty qualifier or a plain tag. From reading, only the catalog names a repository |
+| A shell through `Isolation.wrapCommand`, in both modes, with and without a nested bubblewrap | It could not connect to a listener outside, read a hidden file, write to a shared directory or change an outside file. It saw 4 or 5 processes |
+
+`Container` and the mounts below `/proc` were only read. No replay ran from an image.
