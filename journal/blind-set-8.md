@@ -30,6 +30,20 @@ Its script now waits for both.
 `--serial` exempts the four bugs with a job, and they do violate their invariants under it, since the job still overlaps the requests. As their control, their scripts were
 changed for one run so that each job ends before the next request. None of them violated its invariant in 12 trials.
 
+## First score
+
+[Accuracy](../docs/accuracy.md) has the figures. The run came after set 7's two narrowings and a third from an independent test. It was stopped after 14 minutes at a load average near 100, with 163 findings pending,
+so later reports are not ruled out. `sellersuspend` did no harm in its trials.
+
+| Flow | Label | Result |
+|---|---|---|
+| `bannercap`, `inspectionsample` | Accepted | `high` lost write: a counter loses one and decides what the request does |
+| `bidpacing`, `pickprogress` | Accepted | `low` lost write: a number loses a change of more than one |
+| `lostcard`, `clickcursor` | Bug | `refuted`, not investigated |
+| `onboardingsteps` | Bug | `inconclusive` |
+
+All four wrong reports come from the lost write, as did one of set 7's. Narrowing it by status 429 did not cover that kind. No correct flow was reported, so the other proofs held.
+
 ## Limits of the labels
 
 - Nobody but the author checked them. The audit covers the schedules that the scripts produce, and other interleavings of the correct flows were only reasoned about.

@@ -56,8 +56,8 @@ Its 29 model-labelled flows are `cases/verdicts/cases_sliced.py` and `cases_shar
 |---|---|---|
 | A callee says "already exists" only in a response header, and the caller charges otherwise | **`refuted`.** Fixed | Reported |
 | The same in a request header of the slice's outgoing call | **`refuted`.** Fixed | Reported |
-| A sibling refuses duplicates by a stored document, with a lost update behind it | **Reported**, although the balance is a serial order's. Open | An anomaly on the guard, and no report |
-| A later `INCR` admits one request, and the other gets `200 {"ok":false}` | **Reported** as an oversell, also in one service | The same |
+| A sibling refuses duplicates by a stored document, with a lost update behind it | **Reported**, although the balance is a serial order's. Fixed: see [slicing](slicing.md) | An anomaly on the guard, and no report |
+| A later `INCR` admits one request, and the other gets `200 {"ok":false}` | **Reported** as an oversell, also in one service. Fixed | The same |
 | A copy of another service's `INCR` result, written in reverse order | **`refuted`.** The stub repeats its recorded numbers, so the reversed serial order equals the harm | The same |
 | Appends of a counter's results in reverse order; equal writes that differ past a threshold | **`refuted`** | The same |
 | A lost debit, an ignored compare-and-set, and three duplicate charges behind a fill | Reproduced | Not run |

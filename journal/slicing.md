@@ -63,3 +63,8 @@ so the pair bounds nothing about one proof.
 - A lock in a sibling's memory ended as `inconclusive` after 160 schedules in the feasible scope. It is never reported.
 - Two bugs in one checkout are coupled, so each one's job runs both paths, and the oracle judges the other's harm too.
 - A bundle that is cut below a long chain cannot show a fix in the third caller or above. Keeping the whole traces would need their minimization, which runs every caller.
+
+## Documents are no cache fills by themselves
+
+Any stored document used to count as a loaded value. A duplicate check that stores a document was therefore omitted, and the lost update behind it was reported against a serial outcome that the check makes impossible (`sliced/document-guard`).
+A fill must now store a value that it read or returns. A cache of composed documents therefore makes its service live; that cost is not measured. Running each omitted fill once with a hit would be exact, and is not built.
