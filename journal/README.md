@@ -1,7 +1,7 @@
 # Journal
 
 Each entry records one design decision or measurement: the problem, the options with their numbers, and what failed. Entries are not updated when the product changes, so
-[the manual](../README.md#manual) is the reference. [`bugs/`](bugs) has a short note on each fixed or open bug.
+[the manual](../README.md#manual) is the reference. [`bugs/`](bugs) has a short note on each fixed or open bug. Every tester and reviewer that an entry names is a model.
 
 ## Recording
 
