@@ -2,6 +2,7 @@ package com.woodvale.harness;
 
 import com.woodvale.load.FlowAudit;
 import com.woodvale.load.HostAudit;
+import com.woodvale.load.LoadGenerator;
 import com.woodvale.plan.FleetSpec;
 import com.woodvale.plan.Topology;
 import com.woodvale.util.Json;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The files of one fleet: its spec, catalogs, audits, logs and process ids. */
@@ -68,17 +70,23 @@ public record DataDirectory(Path root) {
     Json.writeFile(root.resolve(auditName + ".json"), audit);
   }
 
-  /** Appends the Unix time and the counts since the start of the load to checkouts.tsv. */
-  void appendCheckoutCounts(FlowAudit.Counts counts) {
+  /**
+   * Appends the Unix time, the counts, and the latencies as MILLISECONDS:COUNT to checkouts.tsv.
+   */
+  void appendCheckoutSample(LoadGenerator.Sample sample) {
+    FlowAudit.Counts counts = sample.counts();
     String line =
         String.format(
             Locale.ROOT,
-            "%.2f\t%d\t%d\t%d\t%d%n",
+            "%.2f\t%d\t%d\t%d\t%d\t%s%n",
             System.currentTimeMillis() / 1000.0,
             counts.completed(),
             counts.failed(),
             counts.shed(),
-            counts.harms());
+            counts.harms(),
+            sample.countsByLatencyMillis().entrySet().stream()
+                .map(bucket -> bucket.getKey() + ":" + bucket.getValue())
+                .collect(Collectors.joining(",")));
     try {
       Files.writeString(
           root.resolve("checkouts.tsv"),

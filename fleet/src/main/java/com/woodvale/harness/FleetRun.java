@@ -73,7 +73,7 @@ public final class FleetRun {
   public static HostAudit sendTraffic(DataDirectory directory, LoadGenerator.Share share) {
     Deployment.warmUpServices(share.topology(), share.hostIndex());
     Progress.log("sending traffic for " + share.profile().duration().toSeconds() + " s");
-    HostAudit audit = LoadGenerator.generateLoad(share, directory::appendCheckoutCounts);
+    HostAudit audit = LoadGenerator.generateLoad(share, directory::appendCheckoutSample);
     directory.writeAudit(share.getAuditName(), audit);
     FlowAudit.Counts counts = FlowAudit.sumCounts(audit.flows());
     Progress.log(

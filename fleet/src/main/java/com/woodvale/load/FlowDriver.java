@@ -40,6 +40,7 @@ final class FlowDriver {
   private final AtomicLong harmCount = new AtomicLong();
   private final Queue<Harm> harms = new ConcurrentLinkedQueue<>();
   private final AtomicLong shedCount = new AtomicLong();
+  private final LatencyHistogram latencies = new LatencyHistogram();
   private volatile @Nullable String firstFailure;
 
   /** {@code checkout} is null in a fleet without a depth. */
@@ -85,7 +86,11 @@ final class FlowDriver {
         firstFailure);
   }
 
-  FlowAudit.Counts getCounts() {
+  LoadGenerator.Sample takeSample() {
+    return new LoadGenerator.Sample(getCounts(), latencies.takeCounts());
+  }
+
+  private FlowAudit.Counts getCounts() {
     return new FlowAudit.Counts(
         completedCount.get(), failedCount.get(), shedCount.get(), harmCount.get());
   }
@@ -171,7 +176,9 @@ final class FlowDriver {
 
   private void runTrial(Trial trial) {
     try {
+      long startNanos = System.nanoTime();
       trial.runWorkload(flow.variant());
+      latencies.addLatency(Duration.ofNanos(System.nanoTime() - startNanos));
       completedCount.incrementAndGet();
     } catch (RuntimeException e) {
       recordFailures(1, e.toString());

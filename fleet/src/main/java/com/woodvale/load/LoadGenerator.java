@@ -10,6 +10,7 @@ import com.woodvale.store.ClientLibrary;
 import com.woodvale.store.Redis;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -47,10 +48,18 @@ public final class LoadGenerator {
     }
   }
 
+  /**
+   * The progress of the background checkouts.
+   *
+   * @param counts since the start of the load
+   * @param countsByLatencyMillis the checkouts that completed since the previous sample
+   */
+  public record Sample(FlowAudit.Counts counts, SortedMap<Long, Long> countsByLatencyMillis) {}
+
   private LoadGenerator() {}
 
-  /** Passes the background checkouts' counts to {@code progressListener} every 5 s. */
-  public static HostAudit generateLoad(Share share, Consumer<FlowAudit.Counts> progressListener) {
+  /** Passes a sample to {@code progressListener} every 5 s. */
+  public static HostAudit generateLoad(Share share, Consumer<Sample> progressListener) {
     List<Flow> flows = FlowGenerator.generateFlows(share.topology());
     Redis redis = new Redis(share.topology().redisShards(), ClientLibrary.JEDIS, false);
     Shop checkout =
@@ -78,7 +87,7 @@ public final class LoadGenerator {
           if (flow.isBackground()) {
             var unused =
                 timer.scheduleAtFixedRate(
-                    () -> progressListener.accept(driver.getCounts()),
+                    () -> progressListener.accept(driver.takeSample()),
                     0,
                     PROGRESS_INTERVAL_SECONDS,
                     TimeUnit.SECONDS);

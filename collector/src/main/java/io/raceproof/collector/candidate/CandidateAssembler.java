@@ -9,6 +9,7 @@ import io.raceproof.collector.platform.Worker;
 import io.raceproof.protocol.cluster.CoverageGap;
 import io.raceproof.protocol.cluster.PackedCandidate;
 import io.raceproof.protocol.cluster.WitnessOffer;
+import io.raceproof.protocol.io.Timeline;
 import io.raceproof.protocol.status.ServiceCoverage;
 import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.Candidate;
@@ -259,7 +260,13 @@ final class CandidateAssembler {
       Worker submitter = idleSubmitters.remove(idleSubmitters.size() - 1);
       submitter.submitTask(
           () -> {
-            platform.sink().submitCandidate(PackedCandidate.of(submission.candidate));
+            PackedCandidate packed = PackedCandidate.of(submission.candidate);
+            platform.sink().submitCandidate(packed);
+            Timeline.logStage(
+                Timeline.Stage.QUEUED,
+                packed.witness(),
+                packed.missingEvidence().isEmpty(),
+                packed.conflict().resources().stream().findFirst().orElse(""));
             return submission.job;
           },
           job -> {

@@ -11,6 +11,7 @@ import io.raceproof.protocol.cluster.OccurrenceTally;
 import io.raceproof.protocol.cluster.OfferBacklog;
 import io.raceproof.protocol.cluster.OfferDecision;
 import io.raceproof.protocol.cluster.WitnessOffer;
+import io.raceproof.protocol.io.Timeline;
 import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.MissingEvidence;
 import io.raceproof.protocol.witness.MissingEvidence.Cause;
@@ -102,6 +103,9 @@ public final class CandidatePipeline {
   }
 
   public void addWitness(Witness witness) {
+    if (Timeline.ENABLED && !queues.containsKey(QueueKey.of(witness))) {
+      Timeline.logStage(Timeline.Stage.FOUND, witness);
+    }
     delayed.addWitness(witness, platform.scheduler().getWallMicros());
   }
 
@@ -249,9 +253,13 @@ public final class CandidatePipeline {
       WitnessOffer offer = offers.get(index);
       WitnessQueue queue = getQueue(offer.witness());
       boolean expedited = queue.isExpedited(offer);
+      if (queue.isUnoffered()) {
+        Timeline.logStage(Timeline.Stage.OFFERED, offer.witness(), offer.complete());
+      }
       queue.applyDecision(
           offer, decisions.get(index), hasLateAccess.test(offer.witness()), getNowMicros());
       if (decisions.get(index).accepted()) {
+        Timeline.logStage(Timeline.Stage.ACCEPTED, offer.witness());
         CandidateAssembly assembly = new CandidateAssembly(offer, settings);
         int turn = turns.takeTurn(offer.witness(), getNowMicros());
         if (expedited) {

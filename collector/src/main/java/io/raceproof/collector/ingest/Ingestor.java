@@ -11,6 +11,7 @@ import io.raceproof.protocol.cluster.Member;
 import io.raceproof.protocol.cluster.StoreUsage;
 import io.raceproof.protocol.codec.FormatException;
 import io.raceproof.protocol.codec.Hashing;
+import io.raceproof.protocol.io.Timeline;
 import io.raceproof.protocol.wire.Frame;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -33,6 +34,8 @@ public final class Ingestor {
 
   /** Reading a batch only to refuse it costs CPU, so a saturated thread asks for fewer retries. */
   private static final int RETRY_THREAD_DELAY_FACTOR = 3;
+
+  private static final int TIMELINE_SAMPLE_INTERVAL = 16;
 
   private static final int MAX_PORT = 65_535;
 
@@ -221,6 +224,7 @@ public final class Ingestor {
     }
     storeUsages.observeBatch(batch);
     connection.storingBatchCount++;
+    long arrivalMicros = scheduler.getWallMicros();
     storage.addBatch(
         batch,
         durable -> {
@@ -228,12 +232,21 @@ public final class Ingestor {
           if (durable) {
             acknowledgedEventCount += header.eventCount();
             connection.link.sendFrame(new Frame.Ack(sequence));
+            logAcknowledgement(header, arrivalMicros);
             flow.recordStoredBatch(batch);
             closeIfDue(connection);
           } else {
             refuseBatch(connection.link, sequence, Refusal.LOG_FULL);
           }
         });
+  }
+
+  private void logAcknowledgement(BatchHeader header, long arrivalMicros) {
+    if (Timeline.ENABLED && header.id().sequence() % TIMELINE_SAMPLE_INTERVAL == 0) {
+      long now = scheduler.getWallMicros();
+      Timeline.logStage(
+          Timeline.Stage.ACKNOWLEDGED, now - header.createdMicros(), now - arrivalMicros);
+    }
   }
 
   /**

@@ -7,6 +7,7 @@ import io.raceproof.collector.peer.Peers;
 import io.raceproof.protocol.cluster.ClusterMap;
 import io.raceproof.protocol.cluster.CollectorStatus;
 import io.raceproof.protocol.cluster.WindowDefect;
+import io.raceproof.protocol.io.Timeline;
 import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
@@ -83,6 +84,7 @@ public final class WindowCounter {
     if (state == Completeness.State.OPEN) {
       return false;
     }
+    Timeline.logStage(Timeline.Stage.SEALED, second, incomplete);
     completeCount += partitionCount - incomplete;
     incompleteCount += incomplete;
     recentSeconds.put(

@@ -7,6 +7,7 @@ import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.io.ProcessTrees;
+import io.raceproof.protocol.io.Timeline;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.ReaderSource;
@@ -213,6 +214,7 @@ public final class SandboxHost {
     if (raw.minimization() == null) {
       return raw.verdict();
     }
+    Timeline.logStage(Timeline.Stage.MINIMIZING);
     if (raw.verdict() instanceof Verdict.Reproduced reproduced
         && reproduced.proof().evidence() == Evidence.OBSERVED
         && !hasLostProcess()) {
@@ -241,6 +243,7 @@ public final class SandboxHost {
   private Verdict replayCandidate(
       Candidate candidate, BiFunction<Candidate, ReaderSource, Verdict> replay) {
     redactor = new OutputRedactor(catalogSecrets, candidate.traces());
+    Timeline.logStage(Timeline.Stage.REPLAYING, candidate.witness());
     long startNanos = System.nanoTime();
     long launchCount = testbed.getProcessPool().countLaunches();
     long runCount = testbed.countRuns();
@@ -257,6 +260,7 @@ public final class SandboxHost {
     } while (verdict instanceof Verdict.Inconclusive
         && (sharing.countDisabledServices() > disabledCount
             || testbed.discardOutdatedProcesses(services)));
+    Timeline.logStage(Timeline.Stage.REPLAYED, verdict.getClass().getSimpleName());
     LoggerFactory.getLogger(SandboxHost.class)
         .debug(
             "{} in {} ms with {} process starts and {} runs: anomaly {} at {}",

@@ -9,6 +9,7 @@ import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.Reporting;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.io.Timeline;
 import io.raceproof.protocol.run.RunStep;
 import io.raceproof.protocol.run.StoreState;
 import io.raceproof.protocol.run.StoredValue;
@@ -239,6 +240,7 @@ final class SuspectJudge {
   private Optional<Proof> reproduceRace(TrialJudge.JudgedRun run, Predicate<Proof> condition)
       throws IOException {
     SliceEscapedException.requireProvingScope(plan);
+    Timeline.logStage(Timeline.Stage.PROVING);
     TrialJudge judge = obtainTrial();
     return reproduction
         .reproduceHarm(judge, judge.completeJudgment(run), condition)

@@ -8,6 +8,7 @@ import io.raceproof.protocol.io.Directories;
 import io.raceproof.protocol.io.JdkTools;
 import io.raceproof.protocol.io.PrivateFiles;
 import io.raceproof.protocol.io.ProcessTrees;
+import io.raceproof.protocol.io.Timeline;
 import io.raceproof.protocol.witness.ReaderSource;
 import io.raceproof.replay.host.HostMessage;
 import io.raceproof.replay.host.HostReply;
@@ -54,7 +55,15 @@ final class HostProcess implements AutoCloseable {
   private static final int CHUNK_BYTES = 1 << 20;
   private static final long EXIT_TIMEOUT_SECONDS = 10;
   private static final Set<String> INHERITED_VARIABLES =
-      Set.of("PATH", "HOME", "JAVA_HOME", "LANG", "LC_ALL", "TZ", SandboxLog.VARIABLE);
+      Set.of(
+          "PATH",
+          "HOME",
+          "JAVA_HOME",
+          "LANG",
+          "LC_ALL",
+          "TZ",
+          SandboxLog.VARIABLE,
+          Timeline.VARIABLE);
 
   /** An isolated sandbox has its own, empty one. The short path suits Unix sockets. */
   private static final String PRIVATE_DIRECTORY = "/run";

@@ -15,6 +15,7 @@ import io.raceproof.protocol.finding.ProofPreview;
 import io.raceproof.protocol.finding.Reporting;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.io.Timeline;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.Witness;
 import io.raceproof.replay.host.RecordedBuilds;
@@ -177,6 +178,7 @@ public final class SandboxWorker implements AutoCloseable {
         LOGGER.warn("cannot decode the candidate of job {}: {}", job.jobId(), e.getMessage());
         continue;
       }
+      Timeline.logStage(Timeline.Stage.LEASED, candidate.witness());
       LeasedJob leased = new LeasedJob(job, candidate);
       waitingJobIds.add(job.jobId());
       if (conflicts.admitJob(candidate.witness(), leased)) {

@@ -12,6 +12,7 @@ import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.gate.Comparison;
 import io.raceproof.protocol.gate.ReplayEnvironment;
 import io.raceproof.protocol.http.RecordedResponse;
+import io.raceproof.protocol.io.Timeline;
 import io.raceproof.protocol.run.Perturbation;
 import io.raceproof.protocol.witness.ReaderSource;
 import io.raceproof.sandbox.build.BuildSelector;
@@ -509,7 +510,11 @@ public final class LocalTestbed implements Testbed {
 
   private void awaitStartingProcesses() {
     if (startup.isInProgress()) {
-      stepper.parkBackgroundWork(startup.awaitReadiness(stepper::prepareDetector));
+      long startNanos = System.nanoTime();
+      List<ServiceProcess> ready = startup.awaitReadiness(stepper::prepareDetector);
+      Timeline.logStage(
+          Timeline.Stage.STARTED, (System.nanoTime() - startNanos) / 1000, ready.size());
+      stepper.parkBackgroundWork(ready);
     }
   }
 
