@@ -98,3 +98,11 @@ Both builds ran once on the same 36 two-core collectors, with no sandbox worker.
 
 **The test does not reproduce the collapse, so it says nothing for that change,** and its one run with it was the slower. Generated traffic has 356 signatures, and almost no class was deferred when the emitters were late.
 So late emitters alone are not enough. The waiting witnesses are probably needed too, and a generator must first produce tens of thousands of classes.
+
+## The second peak
+
+### Questions, written before the runs
+
+- Rehearsal, on 83 cores: with all 400 services in the catalog and 32 otherwise idle sandbox cores, where does the time from a first harm to its report go? 400 JVMs and the sandboxes do not fit one machine together.
+  It also tests the smaller archive, the timeline's collection, and the three waves.
+- Full size: where does that time go at 30,000 checkouts/s while the cluster is healthy? Do the collectors now recover from the loss of one, and of a zone, and is every acknowledged event analyzed afterwards?

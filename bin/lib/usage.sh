@@ -30,6 +30,38 @@ sample_usage() {
   done
 }
 
+# sample_counters ROLES: every 5 s, prints the Unix time, ROLES, a counter's name and its cumulative
+# value. The unit is seconds, except for the `bytes` counters.
+sample_counters() {
+  local node_pid
+  while true; do
+    node_pid=$(pgrep -o -f '\.Main node ') || node_pid=none
+    grep -sH '' /proc/{stat,diskstats,net/dev,pressure/{cpu,io}} /proc/"$node_pid"/task/*/{comm,schedstat} /proc/[0-9]*/stat |
+      awk -v time="$(date +%s.%2N)" -v roles="$1" -v ticks_per_second="$(getconf CLK_TCK)" '
+      { file = substr($0, 1, index($0, ":") - 1); $0 = substr($0, length(file) + 2); split(file, path, "/") }
+      file == "/proc/stat" && $1 == "cpu" {
+        split("user nice system idle iowait irq softirq steal", state)
+        for (column = 1; column <= 8; column++) value["cpu/" state[column]] = $(column + 1) / ticks_per_second
+      }
+      file == "/proc/diskstats" && $3 ~ /^([sv]d[a-z]|nvme[0-9]+n[0-9]+)$/ {
+        value["disk/" $3] = $13 / 1000
+        value["bytes/written"] += $10 * 512
+      }
+      file == "/proc/net/dev" && /:/ && $1 != "lo:" && $10 > 0 { value["bytes/sent/" substr($1, 1, length($1) - 1)] = $10 }
+      path[3] == "pressure" && $1 == "some" { value["pressure/" path[4]] = substr($5, 7) / 1e6 }
+      path[6] == "comm" { sub(/[-#@ 0-9]+$/, ""); thread[path[5]] = $0 }
+      path[6] == "schedstat" && $1 > 1e8 {
+        value["running/" thread[path[5]]] += $1 / 1e9
+        value["runnable/" thread[path[5]]] += $2 / 1e9
+      }
+      path[4] == "stat" && $2 ~ /\)$/ && $2 != "(java)" && $14 + $15 > ticks_per_second {
+        value["program/" substr($2, 2, length($2) - 2)] += ($14 + $15) / ticks_per_second
+      }
+      END { for (name in value) printf "%s\t%s\t%s\t%.2f\n", time, roles, name, value[name] }' || true
+    sleep 5
+  done
+}
+
 # summarize_usage FROM TO FILE...: prints the mean cores and the peak memory in the interval.
 summarize_usage() {
   printf '%-32s %6s %9s %14s %12s\n' role/program hosts cores max_host_cores max_host_mib
