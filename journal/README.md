@@ -127,6 +127,7 @@ Each entry records one design decision or measurement: the problem, the options 
 - [Scale](scale.md)
 - [Earlier runs on many machines](scale-measurements.md)
 - [The peak on live services](peak.md)
+- [Where the time goes](where-time-goes.md)
 - [Checking the promises on real processes](fault-testing.md)
 - [Recorded requests under faults, at 06eb342d](recorded-requests.md)
 - [An independent check of the agent](agent-independent-check.md)

@@ -48,7 +48,7 @@ The first showed what generated events had hidden. A key's variants include the 
 That took 30% of the busiest collector, and trace lookups another 17%. Commutative pairs are now skipped before decoding, and the analysis thread fell to 9% of a collector's samples in the second rehearsal, which also had the new key names.
 
 The report in the third is on `repeated-cancel/check-first`. Alone, two accepted cancellations are harmless. As items of checkouts, each acceptance charges a customer, and the report names that second charge.
-The label is probably wrong at depth, but it was not changed after the fact, and no bundle was exported to check it.
+No bundle was exported then. Later bundles showed that the report was true, and that the label was wrong at depth.
 
 After those rehearsals the time to report was a known miss. The peak was still run, for the questions that were open: whether 2,500 real emitters can be analyzed at all, and what a fault does then.
 Its waves had 10 and 8 bugs instead of 40, so that the sandboxes would not hide the answer.

@@ -63,7 +63,8 @@ class Timeline:
         self.replays: list[Replay] = []
         self._replays_by_process: dict[str, Replay] = {}
         for file, row in read_rows(directory, "timeline.tsv.gz", "*.log"):
-            if row[0] == "timeline":
+            # Another process's text may precede the marker.
+            if row[0].endswith("timeline") and len(row) >= 4:
                 node = str(file.relative_to(directory)).removesuffix("/timeline.tsv.gz")
                 self._add_line(node, int(row[1]) / 1e6, row[2], row[3], row[4:])
 

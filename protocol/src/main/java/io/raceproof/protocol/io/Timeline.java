@@ -58,7 +58,8 @@ public final class Timeline {
 
   public static void logStage(Stage stage, Object... values) {
     if (ENABLED) {
-      System.err.println(formatLine(Instant.now(), PROCESS_ID, stage, List.of(values)));
+      // println may write the line break separately, after another process's line.
+      System.err.print(formatLine(Instant.now(), PROCESS_ID, stage, List.of(values)) + "\n");
     }
   }
 
