@@ -21,6 +21,9 @@ final class SharedCode {
   /** For each key pattern and pair of code ids. */
   static final int MAX_SIGNATURE_COUNT = 6;
 
+  /** Code with more callers gets no further signature for a pair of them. */
+  static final int MAX_PAIRED_CALLER_COUNT = 8;
+
   private static final int MAX_CODE_PAIR_COUNT = 1 << 14;
 
   /** Further callers still get classes, but are always taken for rare. */
@@ -31,11 +34,20 @@ final class SharedCode {
   private static final class CodePair {
     final Set<Signature> signatures = new HashSet<>(4);
 
-    /** By site id, how often it was the side whose caller a class kept. */
+    /**
+     * By site id, how often it was the side whose caller a class kept, or -1 if it was only the
+     * other side.
+     */
     final Map<Long, Long> keptCounts = new HashMap<>(0);
   }
 
   private final GenerationalMap<CodePair> codePairs = new GenerationalMap<>(MAX_CODE_PAIR_COUNT);
+
+  private final SiteProfiles profiles;
+
+  SharedCode(SiteProfiles profiles) {
+    this.profiles = profiles;
+  }
 
   /** Records {@code conflict}, and returns null if it keeps its own {@code signature}. */
   @Nullable SharedClass addConflict(Conflict conflict, Signature signature) {
@@ -51,7 +63,7 @@ final class SharedCode {
                 Hashing.combineHashes(shared.patternId(), shared.firstSiteId()),
                 shared.secondSiteId()),
             CodePair::new);
-    if (pair.signatures.size() < MAX_SIGNATURE_COUNT) {
+    if (pair.signatures.size() < MAX_SIGNATURE_COUNT && !hasManyCallers(conflict)) {
       pair.signatures.add(signature);
     }
     if (pair.signatures.contains(signature)) {
@@ -63,7 +75,10 @@ final class SharedCode {
             < pair.keptCounts.getOrDefault(later.siteId(), 0L);
     long keptSiteId = keepsEarlier ? earlier.siteId() : later.siteId();
     if (pair.keptCounts.size() < MAX_CALLER_COUNT || pair.keptCounts.containsKey(keptSiteId)) {
-      pair.keptCounts.merge(keptSiteId, 1L, Long::sum);
+      pair.keptCounts.merge(keptSiteId, 1L, (count, one) -> Math.max(0, count) + one);
+    }
+    if (pair.keptCounts.size() < MAX_CALLER_COUNT) {
+      pair.keptCounts.putIfAbsent(keepsEarlier ? later.siteId() : earlier.siteId(), -1L);
     }
     return new SharedClass(
         shared,
@@ -71,8 +86,15 @@ final class SharedCode {
         keepsEarlier ? hashCodePath(conflict.later()) : conflict.later().variantId());
   }
 
+  /** Each shard sees few of the conflicts, but soon all of the callers. */
+  private boolean hasManyCallers(Conflict conflict) {
+    return profiles.getProfile(conflict.earlier().first()).getCallerCount()
+            > MAX_PAIRED_CALLER_COUNT
+        || profiles.getProfile(conflict.later().first()).getCallerCount() > MAX_PAIRED_CALLER_COUNT;
+  }
+
   /** Whether both sides only maintain a log, or store and read one value that replaces no other. */
-  private static boolean changesNoValue(Conflict conflict) {
+  static boolean changesNoValue(Conflict conflict) {
     Participant earlier = conflict.earlier();
     Participant later = conflict.later();
     return (maintainsLog(earlier) && maintainsLog(later))
@@ -99,10 +121,9 @@ final class SharedCode {
   }
 
   /** Returns what {@link Participant#variantId} holds besides the endpoints. */
-  private static long hashCodePath(Participant side) {
+  static long hashCodePath(Participant side) {
     AccessSite site = side.access().site();
     return Hashing.combineHashes(
-        Hashing.combineHashes(side.pathId(), site.codeId()),
-        site.lockDigest() * 2L + (site.detached() ? 1 : 0));
+        Hashing.combineHashes(side.pathId(), site.codeId()), SiteOperation.digestTask(site));
   }
 }

@@ -111,7 +111,7 @@ final class SiteOperation {
     }
   }
 
-  private static long digestTask(AccessSite site) {
+  static long digestTask(AccessSite site) {
     return site.lockDigest() * 2L + (site.detached() ? 1 : 0);
   }
 }

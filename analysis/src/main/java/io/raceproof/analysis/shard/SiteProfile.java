@@ -11,12 +11,18 @@ final class SiteProfile {
    */
   static final int MAX_PATTERN_COUNT = 8;
 
+  /** What the sites with the same code share. */
+  static final class CodeProfile {
+    private final PathExamples paths = new PathExamples();
+    private int siteCount;
+  }
+
   private final long[] patternIds = new long[MAX_PATTERN_COUNT];
 
   private final PathExamples sitePaths = new PathExamples();
 
   /** Shared by the sites with the same code. Where ids are words, each entity has its own site. */
-  private final PathExamples codePaths;
+  private final CodeProfile code;
 
   private final ValueRange checkedRange = new ValueRange();
   private final Transitions transitions = new Transitions();
@@ -24,8 +30,14 @@ final class SiteProfile {
   private boolean unboundedPatterns;
   private boolean seedOfConflict;
 
-  SiteProfile(PathExamples codePaths) {
-    this.codePaths = codePaths;
+  SiteProfile(CodeProfile code) {
+    this.code = code;
+    code.siteCount++;
+  }
+
+  /** Returns the number of sites with this one's code, which differ in their endpoints. */
+  int getCallerCount() {
+    return code.siteCount;
   }
 
   void addPattern(long patternId) {
@@ -62,12 +74,12 @@ final class SiteProfile {
 
   void recordPath(long pathId, long traceId, long endMicros) {
     sitePaths.recordPath(pathId, traceId, endMicros);
-    codePaths.recordPath(pathId, traceId, endMicros);
+    code.paths.recordPath(pathId, traceId, endMicros);
   }
 
   /** Returns examples of other paths from this site or, if it has none, from the same code. */
   List<Long> listOtherPathTraceIds(Conflict conflict, long fromMicros) {
     List<Long> traceIds = sitePaths.listOtherPathTraceIds(conflict, fromMicros);
-    return traceIds.isEmpty() ? codePaths.listOtherPathTraceIds(conflict, fromMicros) : traceIds;
+    return traceIds.isEmpty() ? code.paths.listOtherPathTraceIds(conflict, fromMicros) : traceIds;
   }
 }

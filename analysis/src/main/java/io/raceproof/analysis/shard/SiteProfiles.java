@@ -1,5 +1,6 @@
 package io.raceproof.analysis.shard;
 
+import io.raceproof.analysis.shard.SiteProfile.CodeProfile;
 import io.raceproof.protocol.batch.AccessRecord;
 import io.raceproof.protocol.batch.AccessSite;
 import io.raceproof.protocol.batch.AccessView;
@@ -28,7 +29,7 @@ final class SiteProfiles {
   private final @Nullable SiteProfile[] cachedProfiles = new SiteProfile[CACHE_SIZE];
   private final Map<Long, Boolean> rewrittenByPatternId = new HashMap<>();
   private final GenerationalMap<SiteProfile> profiles = new GenerationalMap<>(MAX_SITE_COUNT);
-  private final GenerationalMap<PathExamples> pathsByCode = new GenerationalMap<>(MAX_SITE_COUNT);
+  private final GenerationalMap<CodeProfile> codeProfiles = new GenerationalMap<>(MAX_SITE_COUNT);
 
   SiteProfile getProfile(AccessRecord access) {
     long siteId = access.site().siteId();
@@ -45,7 +46,7 @@ final class SiteProfiles {
   private SiteProfile loadProfile(AccessSite site) {
     return profiles.getOrCreate(
         site.siteId(),
-        () -> new SiteProfile(pathsByCode.getOrCreate(site.codeId(), PathExamples::new)));
+        () -> new SiteProfile(codeProfiles.getOrCreate(site.codeId(), CodeProfile::new)));
   }
 
   /** Records the pattern of {@code site}, and returns the site's profile. */

@@ -4,6 +4,7 @@ import io.raceproof.analysis.shard.PackedAccesses.Flag;
 import io.raceproof.protocol.batch.AccessRecord;
 import io.raceproof.protocol.event.EventId;
 import io.raceproof.protocol.witness.Anomaly;
+import io.raceproof.protocol.witness.SampleGroups;
 import io.raceproof.protocol.witness.Signature;
 import io.raceproof.protocol.witness.Witness;
 import java.util.ArrayDeque;
@@ -32,7 +33,8 @@ final class WitnessPublisher {
       Anomaly anomaly,
       Conflict conflict,
       long occurrenceCount,
-      @Nullable PruningLimit limit) {}
+      @Nullable PruningLimit limit,
+      @Nullable SampleGroups sampleGroups) {}
 
   /** A witness, and those of its related traces that may become actors of a replay. */
   private record Draft(Witness witness, List<Long> actorTraceIds) {}
@@ -188,7 +190,8 @@ final class WitnessPublisher {
                     selection.limit == null
                         ? history.findMissingEvidence()
                         : selection.limit.toEvidence())
-                .toList());
+                .toList(),
+            selection.sampleGroups);
     return new Draft(
         witness, Stream.concat(writerTraceIds.stream(), checkTraceIds.stream()).toList());
   }

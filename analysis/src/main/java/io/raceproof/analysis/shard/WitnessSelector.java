@@ -3,6 +3,7 @@ package io.raceproof.analysis.shard;
 import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.event.Position;
 import io.raceproof.protocol.witness.Anomaly;
+import io.raceproof.protocol.witness.SampleGroups;
 import io.raceproof.protocol.witness.Signature;
 import io.raceproof.protocol.witness.Witness;
 import java.util.HashMap;
@@ -44,6 +45,9 @@ final class WitnessSelector {
   private record Quota(Signature signature, boolean anomalous) {}
 
   private static final class ClassState {
+    /** Null if the class merges several kinds, or stands for a limit. */
+    @Nullable ValueKind kind;
+
     @Nullable Conflict best;
     long bestCost;
     @Nullable Conflict latest;
@@ -53,7 +57,7 @@ final class WitnessSelector {
   }
 
   private final FleetWideKeys fleetWideKeys = new FleetWideKeys();
-  private final SharedCode sharedCode = new SharedCode();
+  private final SharedCode sharedCode;
   private final SiteProfiles profiles;
   private final WitnessPublisher publisher;
   private final WitnessListener listener;
@@ -63,6 +67,7 @@ final class WitnessSelector {
   WitnessSelector(SiteProfiles profiles, WitnessPublisher publisher, WitnessListener listener) {
     this.listener = listener;
     this.profiles = profiles;
+    this.sharedCode = new SharedCode(profiles);
     this.publisher = publisher;
   }
 
@@ -85,9 +90,11 @@ final class WitnessSelector {
     if (!classes.containsKey(key)
         && classCounts.getOrDefault(key.getQuota(), 0) >= MAX_CLASS_COUNT) {
       markIncomplete(key.signature, conflict, PruningLimit.CLASS_COUNT);
-      key = new ClassKey(key.signature, kind.name().hashCode(), anomaly);
+      addToClass(
+          new ClassKey(key.signature, kind.name().hashCode(), anomaly), conflict, occurrenceCount);
+      return;
     }
-    addToClass(key, conflict, occurrenceCount);
+    addToClass(key, conflict, occurrenceCount).kind = kind;
   }
 
   /** Records that {@code limit} cut off {@code conflict}, and possibly others on its key. */
@@ -101,7 +108,7 @@ final class WitnessSelector {
     addToClass(new ClassKey(signature, limit.name().hashCode(), Anomaly.NONE, limit), conflict, 0);
   }
 
-  private void addToClass(ClassKey key, Conflict conflict, int occurrenceCount) {
+  private ClassState addToClass(ClassKey key, Conflict conflict, int occurrenceCount) {
     ClassState state = classes.computeIfAbsent(key, this::createState);
     state.occurrenceCount += occurrenceCount;
     if (occurrenceCount > 0) {
@@ -117,6 +124,7 @@ final class WitnessSelector {
     if (state.latest == null || conflict.getEndMicros() > state.latest.getEndMicros()) {
       state.latest = conflict;
     }
+    return state;
   }
 
   void advanceTo(long micros) {
@@ -129,9 +137,9 @@ final class WitnessSelector {
         // After a jump of the watermark, a deletion of the finding may lie between the two.
         if (state.latest != null
             && state.latest.getEndMicros() - state.best.getEndMicros() > Witness.MAX_LAG_MICROS) {
-          publishConflict(key, state.latest, 0);
+          publishConflict(key, state.latest, 0, state.kind);
         }
-        publishConflict(key, state.best, state.occurrenceCount);
+        publishConflict(key, state.best, state.occurrenceCount, state.kind);
         state.publishedKeys.addKey(state.best.later().access().keyHash());
         state.best = null;
         state.latest = null;
@@ -145,10 +153,21 @@ final class WitnessSelector {
     }
   }
 
-  private void publishConflict(ClassKey key, Conflict conflict, long occurrenceCount) {
+  private void publishConflict(
+      ClassKey key, Conflict conflict, long occurrenceCount, @Nullable ValueKind kind) {
+    SampleGroups sampleGroups =
+        kind == null
+            ? null
+            : SampleGrouping.computeGroups(conflict, key.signature.patternId(), key.anomaly, kind);
     publisher.publishWitness(
         new WitnessPublisher.Selection(
-            key.signature, key.classId, key.anomaly, conflict, occurrenceCount, key.limit));
+            key.signature,
+            key.classId,
+            key.anomaly,
+            conflict,
+            occurrenceCount,
+            key.limit,
+            sampleGroups));
   }
 
   private ClassState createState(ClassKey key) {
@@ -162,7 +181,7 @@ final class WitnessSelector {
   }
 
   /** Enum names are hashed, because their identity hashes differ between collectors. */
-  private static long computeClassId(
+  static long computeClassId(
       Conflict conflict, ValueKind kind, long earlierVariantId, long laterVariantId) {
     long hash = Hashing.combineHashes(earlierVariantId, laterVariantId);
     hash = Hashing.combineHashes(hash, conflict.relation().name().hashCode());

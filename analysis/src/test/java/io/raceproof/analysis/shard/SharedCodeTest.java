@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.ValueSummary;
+import io.raceproof.protocol.witness.SampleGroups;
+import io.raceproof.protocol.witness.Signature;
 import io.raceproof.protocol.witness.Witness;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -50,6 +54,22 @@ class SharedCodeTest {
   }
 
   @Test
+  void firstConflictsOfCodeWithManyCallersShareOneSignature() {
+    for (int caller = 1; caller <= CALLER_COUNT; caller++) {
+      AccessHistory.Request request = history.startRequest(-caller, 0);
+      request.endpointId = caller;
+      request.addRead(1, 5);
+    }
+    addRace(1, 2, ValueSummary.ABSENT, 5, 5);
+    addRace(3, 4, ValueSummary.ABSENT, 5, 5);
+
+    assertThat(history.runShard())
+        .hasSize(2)
+        .extracting(Witness::signature)
+        .containsOnly(Signature.of(7, AccessHistory.WRITE_SITE, AccessHistory.WRITE_SITE));
+  }
+
+  @Test
   void lostUpdatesKeepASignatureForEachPairOfCallers() {
     addAllPairs(ValueSummary.ofNumber(5), 4, 4);
 
@@ -61,6 +81,42 @@ class SharedCodeTest {
     addAllPairs(ValueSummary.ABSENT, 4, 5);
 
     assertThat(history.runShard().stream().map(Witness::signature).distinct()).hasSize(PAIR_COUNT);
+  }
+
+  @Test
+  void equalFillsShareSampleGroupsOnlyWithTheSameCaller() {
+    addRace(1, 2, ValueSummary.ABSENT, 5, 5);
+    addRace(1, 3, ValueSummary.ABSENT, 5, 5);
+
+    assertThat(listGroupIds(SampleGroups::codeGroupIds)).hasSize(3);
+  }
+
+  @Test
+  void blindWritesOfAllCallersShareOneCodeGroup() {
+    for (int caller = 1; caller <= 3; caller++) {
+      for (int side = 0; side < 2; side++) {
+        AccessHistory.Request request = history.startRequest(caller, 100L * caller);
+        request.endpointId = (long) caller + side;
+        request.addWrite(100L * caller + 10 + 10L * side, side);
+      }
+    }
+
+    assertThat(listGroupIds(SampleGroups::codeGroupIds)).hasSize(1);
+    assertThat(listGroupIds(SampleGroups::callerGroupIds)).hasSize(4);
+  }
+
+  @Test
+  void lostUpdatesAreNeverSampled() {
+    addAllPairs(ValueSummary.ofNumber(5), 4, 4);
+
+    assertThat(history.runShard()).isNotEmpty().allMatch(witness -> witness.sampleGroups() == null);
+  }
+
+  private List<Long> listGroupIds(Function<SampleGroups, List<Long>> getIds) {
+    return history.runShard().stream()
+        .flatMap(witness -> getIds.apply(Objects.requireNonNull(witness.sampleGroups())).stream())
+        .distinct()
+        .toList();
   }
 
   private void addAllPairs(ValueSummary readValue, long firstValue, long secondValue) {

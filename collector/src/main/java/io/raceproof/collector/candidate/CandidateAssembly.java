@@ -222,7 +222,12 @@ final class CandidateAssembly {
     }
     traces.removeIf(trace -> trace.events().isEmpty());
     return RelayedRequests.orderCandidate(
-        new Candidate(closure.getWitness(), traces, List.copyOf(missing), null, omissions));
+        new Candidate(
+            closure.getWitness().withSampleGroups(null),
+            traces,
+            List.copyOf(missing),
+            null,
+            omissions));
   }
 
   private static boolean mayGainDelivery(TraceClosure.Link link, WindowView view) {

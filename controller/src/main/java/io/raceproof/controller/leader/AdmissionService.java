@@ -133,7 +133,7 @@ final class AdmissionService implements CandidateSink {
 
   private void enqueueCandidate(PackedCandidate candidate) throws IOException {
     Witness witness = candidate.witness();
-    if (access.callLocked(state -> hasCapacity(state, witness))) {
+    if (access.callLocked(state -> hasCapacity(state, candidate))) {
       BlobId stored = access.storeBlob(candidate.compressed().unwrap());
       access.commitInBatch(
           new StateCommand.EnqueueCandidate(
@@ -178,12 +178,14 @@ final class AdmissionService implements CandidateSink {
   }
 
   /** The collector has dropped the witness, so only a full overflow refuses its candidate. */
-  private boolean hasCapacity(ControllerState state, Witness witness) {
+  private boolean hasCapacity(ControllerState state, PackedCandidate candidate) {
+    Witness witness = candidate.witness();
     Priority priority =
         witness.anomaly() == Anomaly.NONE ? Priority.NEW_CLASS : Priority.NEW_ANOMALY;
     QueueCapacity capacity = QueueCapacity.measureQueue(state, nodes.countSlots());
     return !capacity.isOverflowFull()
         || (!Job.isExpiring(witness, access.getTime())
+            && !candidate.conflict().hints().likelyHarmless()
             && capacity.canAdmit(priority, /* recent= */ true, /* reservationCount= */ 0))
         || capacity.canBypassBacklogs(getBacklogs(state), witness);
   }

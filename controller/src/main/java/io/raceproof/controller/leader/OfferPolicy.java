@@ -1,5 +1,6 @@
 package io.raceproof.controller.leader;
 
+import io.raceproof.controller.leader.Representatives.Novelty;
 import io.raceproof.controller.leader.Reservations.Quota;
 import io.raceproof.controller.state.ClassHistory;
 import io.raceproof.controller.state.ControllerState;
@@ -33,16 +34,32 @@ final class OfferPolicy {
   /** Limits repeated offers to 2,000 per second, for any number of classes. */
   private static final Duration RETRY_SPACING = Duration.ofNanos(500_000);
 
+  /** Limits the repeated offers of waiting samples to 1,000 per second. */
+  private static final Duration SAMPLE_SPACING = Duration.ofMillis(1);
+
+  private static final long SAMPLE_MILLIS = 10_000;
   private static final long DEFERRED_MILLIS = 1000;
   private static final long COUNTED_MILLIS = 2000;
   private static final long RESAMPLE_MILLIS = 5000;
   private static final long MAX_BACKOFF_MILLIS = 30_000;
   private static final OfferDecision ACCEPTED = new OfferDecision(true, 100);
 
+  /** Gives each repeated offer its own time in a schedule that all collectors share. */
+  private static final class RetrySchedule {
+    private Instant lastRetryAt = Instant.EPOCH;
+
+    long takeDelayMillis(long minDelayMillis, Duration spacing, Instant now) {
+      lastRetryAt = (lastRetryAt.isAfter(now) ? lastRetryAt : now).plus(spacing);
+      return Math.max(minDelayMillis, Duration.between(now, lastRetryAt).toMillis());
+    }
+  }
+
   private final Reservations reservations;
   private final UntestedClasses untested;
   private final SuppressionFilter suppressions;
-  private Instant lastRetryAt = Instant.EPOCH;
+  private final Representatives representatives = new Representatives();
+  private final RetrySchedule retries = new RetrySchedule();
+  private final RetrySchedule sampleRetries = new RetrySchedule();
   private Duration retrySpacing = RETRY_SPACING;
 
   OfferPolicy(Reservations reservations, UntestedClasses untested, SuppressionFilter suppressions) {
@@ -79,8 +96,15 @@ final class OfferPolicy {
       OfferDecision deferral = deferOffer(DEFERRED_MILLIS, now);
       return history.getClassHistory(witness).isUntested() ? deferral.markUntested() : deferral;
     }
+    if (isWaitingSample(state, history, witness, capacity, now)) {
+      return deferSample(witness, now);
+    }
     if (offer.complete()) {
-      return decideReplay(state, history, reported, offer, capacity, now);
+      OfferDecision decision = decideReplay(state, history, reported, offer, capacity, now);
+      if (decision.accepted()) {
+        representatives.addWitness(state, witness, now);
+      }
+      return decision;
     }
     if (state.getSignatures().findHistory(history.getId()).isEmpty()
         || (state.hasFormat(3) && history.isUnknownClass(witness))) {
@@ -94,6 +118,38 @@ final class OfferPolicy {
         : deferOffer(DEFERRED_MILLIS, now);
   }
 
+  /** Whether similar classes precede this untested one, and the queue is too long for it. */
+  private boolean isWaitingSample(
+      ControllerState state,
+      SignatureHistory history,
+      Witness witness,
+      QueueCapacity capacity,
+      Instant now) {
+    int reservationCount = reservations.getCount();
+    if (capacity.canAdmitSample(Novelty.COMBINATION, reservationCount)) {
+      return false;
+    }
+    ClassHistory classHistory = history.getClassHistory(witness);
+    return classHistory.isUntested()
+        && state.getJobs().countClassJobs(history.getId(), classHistory.witnessClass()) == 0
+        && !capacity.canAdmitSample(
+            representatives.findNovelty(state, witness, now), reservationCount);
+  }
+
+  /**
+   * The decision retains no log, so the class is counted as shed unless it recurs or the queue
+   * shrinks within the log's retention. Samples have their own schedule, and delay no other offer.
+   */
+  private OfferDecision deferSample(Witness witness, Instant now) {
+    long delayMillis = takeSampleDelayMillis(now);
+    untested.markDropped(witness, now.plusMillis(delayMillis));
+    return new OfferDecision(false, delayMillis);
+  }
+
+  private long takeSampleDelayMillis(Instant now) {
+    return sampleRetries.takeDelayMillis(SAMPLE_MILLIS, SAMPLE_SPACING, now);
+  }
+
   private OfferDecision decideReplay(
       ControllerState state,
       SignatureHistory history,
@@ -105,6 +161,11 @@ final class OfferPolicy {
     JobTable jobs = state.getJobs();
     ClassHistory classHistory = history.getClassHistory(witness);
     long classJobCount = jobs.countClassJobs(history.getId(), classHistory.witnessClass());
+    if (classJobCount > 0
+        && witness.sampleGroups() != null
+        && !capacity.canAdmitSample(Novelty.COMBINATION, reservations.getCount())) {
+      return new OfferDecision(false, takeSampleDelayMillis(now));
+    }
     if (classJobCount >= classHistory.getMaxQueuedCount()) {
       // The queued witness may decide nothing, and the others will have expired by then.
       boolean needsSpare =
@@ -167,10 +228,7 @@ final class OfferPolicy {
     return new OfferDecision(false, decision.retryAfterMillis(), retained).markUntested();
   }
 
-  /** Gives the next offer its own time in a schedule that all collectors share. */
   private OfferDecision deferOffer(long minDelayMillis, Instant now) {
-    lastRetryAt = (lastRetryAt.isAfter(now) ? lastRetryAt : now).plus(retrySpacing);
-    return new OfferDecision(
-        false, Math.max(minDelayMillis, Duration.between(now, lastRetryAt).toMillis()));
+    return new OfferDecision(false, retries.takeDelayMillis(minDelayMillis, retrySpacing, now));
   }
 }

@@ -13,9 +13,12 @@ import io.raceproof.protocol.witness.Witness;
  *
  * @param usedCount the number of jobs outside the overflow, in which a large candidate counts as
  *     several
+ * @param suspectCount the same without the likely harmless jobs, which take no capacity from an
+ *     untested class
  * @param totalCount the same for all jobs
  */
-record QueueCapacity(int usedCount, int totalCount, int repeatedAnomalyCount, int slotCount) {
+record QueueCapacity(
+    int usedCount, int suspectCount, int totalCount, int repeatedAnomalyCount, int slotCount) {
   private static final int MIN_JOB_LIMIT = 4096;
 
   /** Bounds the state. A job and its signature take at least 2 KiB of heap. */
@@ -35,6 +38,9 @@ record QueueCapacity(int usedCount, int totalCount, int repeatedAnomalyCount, in
         weighJobs(
             totals.jobCount() - totals.overflowCount(),
             totals.byteCount() - totals.overflowByteCount()),
+        weighJobs(
+            totals.jobCount() - totals.overflowCount() - totals.harmlessCount(),
+            totals.byteCount() - totals.overflowByteCount() - totals.harmlessByteCount()),
         weighJobs(totals.jobCount(), totals.byteCount()),
         totals.repeatedAnomalyCount(),
         slotCount);
@@ -51,6 +57,15 @@ record QueueCapacity(int usedCount, int totalCount, int repeatedAnomalyCount, in
 
   boolean canAdmitSpare() {
     return totalCount < computeJobLimit(slotCount);
+  }
+
+  /** Classes that resemble a representative stop early, which saves their assembly. */
+  boolean canAdmitSample(Representatives.Novelty novelty, int reservationCount) {
+    return switch (novelty) {
+      case CODE -> true;
+      case CALLER -> totalCount + reservationCount < computeJobLimit(slotCount) / 2;
+      case COMBINATION -> totalCount + reservationCount < computeJobLimit(slotCount) / 4;
+    };
   }
 
   boolean isOverflowFull() {
@@ -78,7 +93,7 @@ record QueueCapacity(int usedCount, int totalCount, int repeatedAnomalyCount, in
           case REPEATED_ANOMALY -> repeatedAnomalyCount < eighth ? 7 * eighth : 0;
           case RESAMPLE -> Math.min(4 * slotCount, 4 * eighth);
         };
-    return usedCount + reservationCount < limit;
+    return (priority.isUntested() ? suspectCount : usedCount) + reservationCount < limit;
   }
 
   private int computeTotalLimit() {

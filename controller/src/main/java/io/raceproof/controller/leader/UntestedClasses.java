@@ -24,7 +24,7 @@ final class UntestedClasses {
   private final FirstOfferTimes firstOfferTimes = new FirstOfferTimes();
   private final Map<ClassKey, Instant> retryTimes = new HashMap<>();
 
-  /** The keys of {@link #retryTimes} whose witnesses no collector holds. */
+  /** The keys of {@link #retryTimes} whose witnesses no collector has to keep. */
   private final Set<ClassKey> droppedClasses = new HashSet<>();
 
   private final Map<Long, OfferBacklog> backlogsByIncarnation = new HashMap<>();
@@ -44,9 +44,9 @@ final class UntestedClasses {
     retryTimes.put(ClassKey.of(witness), retryAt);
   }
 
-  /** Records that the candidate of {@code witness} was refused. Its class may still recur. */
-  void markDropped(Witness witness, Instant now) {
-    markDeferred(witness, now);
+  /** Records that no collector has to keep {@code witness}. Its class may still recur. */
+  void markDropped(Witness witness, Instant retryAt) {
+    markDeferred(witness, retryAt);
     droppedClasses.add(ClassKey.of(witness));
   }
 

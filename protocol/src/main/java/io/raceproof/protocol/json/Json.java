@@ -1,5 +1,6 @@
 package io.raceproof.protocol.json;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -23,6 +24,7 @@ import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
 import io.raceproof.protocol.clock.StepPath;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.codec.FormatException;
+import io.raceproof.protocol.witness.SampleGroups;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.RecordComponent;
@@ -45,6 +47,12 @@ public final class Json {
               SerializationFeature.WRITE_DURATIONS_AS_TIMESTAMPS,
               SerializationFeature.FAIL_ON_EMPTY_BEANS)
           .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          // Stored witnesses have no sample groups, and keep the bytes of earlier releases.
+          .withConfigOverride(
+              SampleGroups.class,
+              override ->
+                  override.setIncludeAsProperty(
+                      JsonInclude.Value.empty().withValueInclusion(JsonInclude.Include.NON_NULL)))
           .addModule(new JavaTimeModule())
           .addModule(
               new SimpleModule()

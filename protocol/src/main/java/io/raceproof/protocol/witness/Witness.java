@@ -2,6 +2,7 @@ package io.raceproof.protocol.witness;
 
 import io.raceproof.protocol.event.EventId;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One occurrence of a signature.
@@ -14,6 +15,7 @@ import java.util.List;
  * @param startMicros the start of the earliest access of either request to the key
  * @param missingEvidence what the values on the key show to be missing; such a witness is
  *     incomplete
+ * @param sampleGroups null if the class is never sampled, in a candidate, and from earlier releases
  */
 public record Witness(
     Signature signature,
@@ -25,9 +27,35 @@ public record Witness(
     List<Long> relatedTraceIds,
     long startMicros,
     long endMicros,
-    List<MissingEvidence> missingEvidence) {
+    List<MissingEvidence> missingEvidence,
+    @Nullable SampleGroups sampleGroups) {
   /** Each conflict has a witness of its class that ends at most this long before it. */
   public static final long MAX_LAG_MICROS = 2_000_000;
+
+  public Witness(
+      Signature signature,
+      long classId,
+      Anomaly anomaly,
+      long keyHash,
+      EventId first,
+      EventId second,
+      List<Long> relatedTraceIds,
+      long startMicros,
+      long endMicros,
+      List<MissingEvidence> missingEvidence) {
+    this(
+        signature,
+        classId,
+        anomaly,
+        keyHash,
+        first,
+        second,
+        relatedTraceIds,
+        startMicros,
+        endMicros,
+        missingEvidence,
+        null);
+  }
 
   public Witness(
       Signature signature,
@@ -63,7 +91,23 @@ public record Witness(
         relatedTraceIds,
         startMicros,
         endMicros,
-        missingEvidence);
+        missingEvidence,
+        sampleGroups);
+  }
+
+  public Witness withSampleGroups(@Nullable SampleGroups groups) {
+    return new Witness(
+        signature,
+        classId,
+        anomaly,
+        keyHash,
+        first,
+        second,
+        relatedTraceIds,
+        startMicros,
+        endMicros,
+        missingEvidence,
+        groups);
   }
 
   /** Whether the access came too late to meet any other. Such a witness is never complete. */
