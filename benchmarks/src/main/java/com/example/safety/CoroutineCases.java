@@ -13,6 +13,7 @@ final class CoroutineCases {
   static final List<Case> ALL =
       List.of(
           new Case("coroutine-pending-children", 20_000, CoroutineCases::launchChildren),
+          new Case("coroutine-backlog", 300_000, CoroutineCases::launchChildren),
           new Case("coroutine-sequence", 20_000, CoroutineCases::runOneAtATime));
 
   private CoroutineCases() {}

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.Stream;
+import reactor.core.Disposable;
 import reactor.core.Fuseable;
 import reactor.core.publisher.Flux;
 import reactor.core.publisher.Mono;
@@ -27,6 +28,8 @@ final class ReactorCases {
           new Case("reactor-long-flat-map", 100_000, ReactorCases::mergeBranches),
           new Case("reactor-pending-branches", 100_000, ReactorCases::awaitPendingBranches),
           new Case("reactor-retained-publishers", 50_000, ReactorCases::retainPublishers),
+          new Case("reactor-publisher-backlog", 1_600_000, ReactorCases::retainRanges),
+          new Case("reactor-open-subscriptions", 400_000, ReactorCases::retainSubscriptions),
           new Case("reactor-resubscription", 20_000, ReactorCases::subscribeRecursively),
           new Case("reactor-objects", 1, ReactorCases::describeObjects),
           new Case(
@@ -67,6 +70,26 @@ final class ReactorCases {
     }
     environment.measureHeap();
     return Objects.requireNonNull(Flux.concat(publishers).count().block());
+  }
+
+  /** The padding of a range holds the agent's field, which the budget does not count. */
+  private static Object retainRanges(Environment environment, int size) {
+    List<Flux<Integer>> publishers = new ArrayList<>(size);
+    for (int index = 0; index < size; index++) {
+      publishers.add(Flux.range(index, 2));
+    }
+    environment.measureHeap();
+    return Objects.requireNonNull(Flux.concat(publishers).count().block());
+  }
+
+  private static Object retainSubscriptions(Environment environment, int size) {
+    List<Disposable> subscriptions = new ArrayList<>();
+    for (int index = 0; index < size; index++) {
+      subscriptions.add(Mono.never().subscribe());
+    }
+    environment.measureHeap();
+    subscriptions.forEach(Disposable::dispose);
+    return subscriptions.size();
   }
 
   private static Mono<Integer> createPublisher(int value) {

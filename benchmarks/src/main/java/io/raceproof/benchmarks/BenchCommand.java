@@ -1,6 +1,7 @@
 package io.raceproof.benchmarks;
 
 import io.raceproof.benchmarks.agent.AgentCommand;
+import io.raceproof.benchmarks.agent.OperatorsCommand;
 import io.raceproof.benchmarks.agent.SafetyCommand;
 import io.raceproof.benchmarks.agent.StacksCommand;
 import io.raceproof.benchmarks.burst.BurstCommand;
@@ -25,6 +26,7 @@ import picocli.CommandLine.Option;
       AgentCommand.class,
       StacksCommand.class,
       SafetyCommand.class,
+      OperatorsCommand.class,
       HotKeyCommand.class,
       SandboxCommand.class,
       BurstCommand.class,

@@ -3,6 +3,7 @@ package io.raceproof.agent.callsite;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.context.HandOffs;
 import io.raceproof.agent.context.Loops;
+import io.raceproof.agent.context.QueueProducers;
 import io.raceproof.agent.context.Tracer;
 import java.util.AbstractCollection;
 import java.util.ArrayList;
@@ -41,6 +42,7 @@ public final class QueueBatchCalls {
   private QueueBatchCalls() {}
 
   public static <E> boolean addAll(Queue<E> queue, Collection<? extends E> elements) {
+    QueueProducers.observeInsertion(queue);
     if (!acceptsView(queue, elements) || Tracer.getCurrentTask() == null) {
       return queue.addAll(elements);
     }
@@ -51,6 +53,7 @@ public final class QueueBatchCalls {
       cancelTasks(queue, view.forked);
       throw failure;
     } finally {
+      QueueProducers.observeInsertion(queue);
       AgentRuntime.getBackend().wakeQueuePollers(queue);
     }
   }
@@ -91,6 +94,7 @@ public final class QueueBatchCalls {
       Loops.setSourceQueue(queue);
     } else {
       cancelTasks(queue, batch);
+      QueueProducers.observeRemoval(queue, batch.get(0));
     }
   }
 

@@ -5,6 +5,7 @@ import io.raceproof.agent.context.HandOffTables;
 import io.raceproof.agent.context.HandOffs;
 import io.raceproof.agent.context.Loops;
 import io.raceproof.agent.context.PeekedElement;
+import io.raceproof.agent.context.QueueProducers;
 import io.raceproof.agent.context.Task;
 import io.raceproof.agent.context.Tracer;
 import io.raceproof.agent.site.CodeOwner;
@@ -150,10 +151,12 @@ public final class QueueCalls {
 
   static <X extends Exception> boolean sendElement(
       Queue<?> queue, Object element, Insertion<X> insertion) throws X {
+    QueueProducers.observeInsertion(queue);
     if (!isConcurrent(queue)) {
       return insertion.insert();
     }
     boolean inserted = insertWithTask(queue, element, insertion);
+    QueueProducers.observeInsertion(queue);
     AgentRuntime.getBackend().wakeQueuePollers(queue);
     return inserted;
   }
@@ -233,6 +236,9 @@ public final class QueueCalls {
         if (handOffs != null) {
           Loops.setSourceQueue(queue);
         }
+      }
+      if (element != null) {
+        QueueProducers.observeRemoval(queue, element);
       }
     } catch (RuntimeException | Error failure) {
       // The element has left the queue, so the caller must get it.

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * thread itself. Inside it, a loop's current iteration may override the frame's own task. Confined
  * to its thread.
  */
-public final class Activation implements AutoCloseable {
+public final class Activation implements Resumption {
   final ThreadContext thread;
   final @Nullable Activation outer;
   final Kind kind;
@@ -25,6 +25,9 @@ public final class Activation implements AutoCloseable {
 
   /** Whether {@link #context} has all frames of a site, so that the stack need not be read. */
   boolean framesKnown;
+
+  /** Whether a callback of {@link #context} has taken another request's value from a queue. */
+  boolean hasForeignValue;
 
   /** The latest result of {@link AsyncContext#captureTrace}. */
   @Nullable AsyncContext capturedTrace;

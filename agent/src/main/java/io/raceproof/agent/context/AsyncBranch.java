@@ -1,8 +1,10 @@
 package io.raceproof.agent.context;
 
+import io.raceproof.agent.memory.SampledAccount;
 import io.raceproof.protocol.clock.StepPath;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,9 +13,10 @@ import org.jspecify.annotations.Nullable;
  * no step, and it ends whenever the branch hands a result to another. Results are joined on first
  * use too, so that a branch which starts late stays concurrent with siblings that have ended.
  *
- * <p>Thread-safe. A thread that holds a branch's monitor takes only those of its ancestors.
+ * <p>Thread-safe. A thread that holds a branch's monitor takes only those of its ancestors. A
+ * branch that has never had a segment or a result takes no monitor.
  */
-final class AsyncBranch {
+final class AsyncBranch implements SampledAccount.Member {
   /** Below {@code Task.MAX_FORK_DEPTH}, so that the tasks which a branch submits can fork too. */
   private static final int MAX_DEPTH = 48;
 
@@ -22,6 +25,13 @@ final class AsyncBranch {
 
   /** Bounds the memory of branches that have no task, and so no share of the budget. */
   private static final int MAX_OPEN_CHILD_COUNT = 4096;
+
+  private static final int CLOSED = 1;
+  private static final int TERMINATED = 2;
+  private static final AtomicIntegerFieldUpdater<AsyncBranch> END_STATE =
+      AtomicIntegerFieldUpdater.newUpdater(AsyncBranch.class, "endState");
+  private static final AtomicIntegerFieldUpdater<AsyncBranch> OPEN_CHILD_COUNT =
+      AtomicIntegerFieldUpdater.newUpdater(AsyncBranch.class, "openChildCount");
 
   final AsyncOwner owner;
   final @Nullable AsyncBranch parent;
@@ -38,10 +48,14 @@ final class AsyncBranch {
   private @Nullable Joinable previousWork;
   private @Nullable StepPath releasedPath;
   private @Nullable Deque<Joinable> pendingResults;
-  private long resultCount;
-  private int openChildCount;
-  private boolean closed;
-  private volatile boolean terminated;
+  private volatile long resultCount;
+  private volatile int openChildCount;
+
+  /** 0, {@link #CLOSED} or {@link #TERMINATED}. It only grows. */
+  private volatile int endState;
+
+  /** Whether the branch has ever had a segment or a result. */
+  private volatile boolean used;
 
   /** Creates a root, whose segments fork from the task of {@code owner}. */
   AsyncBranch(AsyncOwner owner) {
@@ -51,30 +65,37 @@ final class AsyncBranch {
   private AsyncBranch(AsyncOwner owner, @Nullable AsyncBranch parent, long inheritedResultCount) {
     this.owner = owner;
     this.parent = parent;
-    this.inheritedResultCount = inheritedResultCount;
+    if (inheritedResultCount != 0) {
+      this.inheritedResultCount = inheritedResultCount;
+    }
     depth = parent == null ? 0 : parent.depth + 1;
   }
 
   /** Returns a concurrent branch that follows this one's work so far, or null past a limit. */
-  synchronized @Nullable AsyncBranch createChild(AsyncOwner childOwner) {
+  @Nullable AsyncBranch createChild(AsyncOwner childOwner) {
     if (depth >= MAX_DEPTH
         || openChildCount >= MAX_OPEN_CHILD_COUNT
         || owner == AsyncOwner.OVERFLOW) {
       return null;
     }
-    openChildCount++;
+    OPEN_CHILD_COUNT.incrementAndGet(this);
     return new AsyncBranch(childOwner, this, resultCount);
   }
 
   /** Runs the branch as {@code task} until the segment ends. */
   synchronized void borrowTask(Task task) {
+    used = true;
     segment = task;
     borrowed = true;
   }
 
-  synchronized void returnBorrowedTask() {
-    if (borrowed) {
-      endSegment();
+  void returnBorrowedTask() {
+    if (used) {
+      synchronized (this) {
+        if (borrowed) {
+          endSegment();
+        }
+      }
     }
   }
 
@@ -86,16 +107,21 @@ final class AsyncBranch {
   /** Makes the next use of this branch follow {@code result}. */
   synchronized void addResult(Joinable result) {
     if (pendingResults == null) {
+      used = true;
       pendingResults = new ArrayDeque<>(2);
     }
     if (pendingResults.size() <= MAX_PENDING_COUNT) {
       pendingResults.add(pendingResults.size() < MAX_PENDING_COUNT ? result : Joinable.UNKNOWN);
-      resultCount++;
+      resultCount = resultCount + 1;
     }
   }
 
   /** Returns all work so far, or null if there is none. Later work does not precede its joiner. */
-  synchronized @Nullable Joinable releaseWork() {
+  @Nullable Joinable releaseWork() {
+    return used ? releaseUsedWork() : null;
+  }
+
+  private synchronized @Nullable Joinable releaseUsedWork() {
     Task task = pendingResults == null || pendingResults.isEmpty() ? segment : obtainTask();
     if (task != null && borrowed) {
       if (!task.getNextStepPath().equals(releasedPath)) {
@@ -126,11 +152,16 @@ final class AsyncBranch {
   }
 
   /** Makes the next segment follow all work of the parent. Returns false if a segment is open. */
-  synchronized boolean tryFollowParent() {
-    if (segment == null && parent != null) {
-      inheritedResultCount = parent.getResultCount();
+  boolean tryFollowParent() {
+    if (!used && (parent == null || inheritedResultCount == parent.resultCount)) {
+      return true;
     }
-    return segment == null;
+    synchronized (this) {
+      if (segment == null && parent != null) {
+        inheritedResultCount = parent.resultCount;
+      }
+      return segment == null;
+    }
   }
 
   /** A borrowed task's thread knows nothing of this branch, and so cannot join them itself. */
@@ -141,46 +172,54 @@ final class AsyncBranch {
   }
 
   /** Declares that no signal will end a later segment, which thus lasts for one activation. */
-  synchronized void terminate() {
-    markClosed();
-    terminated = true;
+  void terminate() {
+    if (endState != TERMINATED && END_STATE.getAndSet(this, TERMINATED) == 0) {
+      leaveParent();
+    }
   }
 
   /** Stops counting this branch against its parent's limit. Idempotent. */
-  synchronized void markClosed() {
-    if (!closed && parent != null) {
-      parent.closeChild();
+  void markClosed() {
+    if (END_STATE.compareAndSet(this, 0, CLOSED)) {
+      leaveParent();
     }
-    closed = true;
+  }
+
+  @Override
+  public boolean hasEnded() {
+    return endState != 0;
   }
 
   void endSegmentIfTerminated() {
-    if (terminated) {
+    if (endState == TERMINATED) {
       endSegment();
     }
   }
 
-  synchronized void endSegment() {
-    Task task = segment;
-    segment = null;
-    if (task != null && !borrowed) {
-      task.end();
-      previousWork = task;
+  void endSegment() {
+    if (used) {
+      synchronized (this) {
+        Task task = segment;
+        segment = null;
+        if (task != null && !borrowed) {
+          task.end();
+          previousWork = task;
+        }
+        borrowed = false;
+      }
     }
-    borrowed = false;
   }
 
-  private synchronized void closeChild() {
-    openChildCount--;
-  }
-
-  private synchronized long getResultCount() {
-    return resultCount;
+  private void leaveParent() {
+    if (parent != null) {
+      OPEN_CHILD_COUNT.decrementAndGet(parent);
+    }
   }
 
   /** Joins the first {@code joinedCount} results that the branch has ever received. */
   private @Nullable Task obtainSegment(long joinedCount) {
     if (segment == null) {
+      used = true;
       segment = parent == null ? forkTask(owner.getTask()) : parent.forkChild(inheritedResultCount);
       if (segment != null && previousWork != null) {
         previousWork.joinInto(segment);

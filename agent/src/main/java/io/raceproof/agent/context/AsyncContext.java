@@ -1,11 +1,11 @@
 package io.raceproof.agent.context;
 
 import io.raceproof.agent.context.Activation.Kind;
+import io.raceproof.agent.memory.SampledAccount;
 import io.raceproof.agent.site.CallbackFrames;
-import io.raceproof.agent.site.SiteCapture;
+import io.raceproof.agent.site.FrameLists;
 import io.raceproof.protocol.event.CodeFrame;
 import io.raceproof.protocol.event.Site;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,8 +15,16 @@ import org.jspecify.annotations.Nullable;
  * callback runs. Attribution therefore never depends on the thread that delivers a signal.
  * Immutable.
  */
-public final class AsyncContext {
-  private static final AsyncContext OVERFLOW = createRoot(AsyncOwner.OVERFLOW);
+public final class AsyncContext implements SampledAccount.Member, Resumption {
+  /** Stands for every context past a limit. Each of its operations leaves a gap. */
+  public static final AsyncContext OVERFLOW =
+      new AsyncContext(new AsyncBranch(AsyncOwner.OVERFLOW), List.of(), null);
+
+  /** A context and its declaration. */
+  private static final int FRAMES_BYTES = 48;
+
+  /** A branch with its owner and its first context. */
+  private static final int BRANCH_BYTES = 128;
 
   private final AsyncBranch branch;
 
@@ -61,18 +69,22 @@ public final class AsyncContext {
   /** Returns a context for work that the calling thread starts and does not wait for. */
   public static AsyncContext createDetached() {
     AsyncContext current = getCurrent();
-    return current == null ? createOnThread(true) : current.forkDetached();
+    return current == null
+        ? admitBranch(createOnThread(true), null)
+        : current.forkDetached().inheritForeignValue();
   }
 
   /**
    * Returns a context from which later work for the calling thread's trace can fork, or null
-   * outside any trace and during start-up.
+   * outside any trace, during start-up, and in a callback that holds another request's value.
    */
   public static @Nullable AsyncContext captureTrace() {
     Activation top = ThreadContext.peekTop();
     AsyncContext current = top.getContext();
     if (current != null) {
-      return current.getTraceId() == 0 || Tracer.isStartingUp(current.branch.owner.getRoot().origin)
+      return current.getTraceId() == 0
+              || top.hasForeignValue
+              || Tracer.isStartingUp(current.branch.owner.getRoot().origin)
           ? null
           : current;
     }
@@ -92,7 +104,11 @@ public final class AsyncContext {
   public static AsyncContext forkCurrent() {
     AsyncContext current = getCurrent();
     AsyncContext trace = current != null && current.getTraceId() == 0 ? current : captureTrace();
-    return trace == null ? createRoot(new AsyncOwner(null, true)) : trace.forkDetached();
+    AsyncContext forked =
+        trace == null
+            ? admitBranch(createRoot(new AsyncOwner(null, true)), null)
+            : trace.forkDetached();
+    return forked.inheritForeignValue();
   }
 
   /** Identifies the calling thread's uninterrupted run of callbacks. Null outside any context. */
@@ -119,6 +135,17 @@ public final class AsyncContext {
     return branch.owner.hasExpired();
   }
 
+  @Override
+  public boolean hasEnded() {
+    return branch.hasEnded();
+  }
+
+  /** One branch may pass through any number of short-lived contexts. */
+  @Override
+  public boolean endsExplicitly() {
+    return false;
+  }
+
   public boolean hasSameBranch(AsyncContext other) {
     return branch == other.branch;
   }
@@ -129,7 +156,12 @@ public final class AsyncContext {
 
   /** Returns this context for a callee that {@code source} has declared at {@code innerFrames}. */
   public AsyncContext addFrames(Object source, List<CodeFrame> innerFrames) {
-    return new AsyncContext(branch, concatenateFrames(innerFrames, frames), source);
+    if (branch == OVERFLOW.branch) {
+      return OVERFLOW;
+    }
+    AsyncContext callee =
+        new AsyncContext(branch, FrameLists.concatenateFrames(innerFrames, frames), source);
+    return ContextMemory.tryAddMember(callee, FRAMES_BYTES, this) ? callee : OVERFLOW;
   }
 
   /** Returns this context for work that the calling application code hands to a library. */
@@ -163,6 +195,39 @@ public final class AsyncContext {
     return top.getContext() == this ? null : activate();
   }
 
+  /** Whether the calling thread has resumed this context. */
+  public boolean isCurrent() {
+    return ThreadContext.peekTop().getContext() == this;
+  }
+
+  /** As {@link #activate}, and allocates nothing if the calling thread runs the same branch. */
+  public Resumption enter() {
+    Activation top = ThreadContext.peekTop();
+    AsyncContext outer = top.getContext();
+    if (outer == null
+        || outer.branch != branch
+        || top.resumedBranch != branch
+        || top.kind != Kind.ENTRY
+        || top.framesKnown
+        || top.forksSuppressed) {
+      return activate();
+    }
+    top.context = this;
+    return outer;
+  }
+
+  /** Ends the {@link #enter} that has returned this context. */
+  @Override
+  public void close() {
+    Activation top = ThreadContext.peekTop();
+    if (top.resumedBranch == branch) {
+      top.context = this;
+      if (top.iteration != null) {
+        top.endIteration();
+      }
+    }
+  }
+
   /** Makes the context current until the result is closed. */
   public Activation activate() {
     Activation activation =
@@ -188,13 +253,13 @@ public final class AsyncContext {
   }
 
   /** As {@link #resume}, and orders the context after the work that sends it a signal. */
-  public @Nullable Activation resumeWithSignal() {
+  public @Nullable Resumption resumeWithSignal() {
     Activation top = ThreadContext.peekTop();
     if (top.getContext() == this) {
       return null;
     }
     followSender(top);
-    return activate();
+    return enter();
   }
 
   /** Orders this context after the calling thread's work, if that belongs to the same trace. */
@@ -277,6 +342,24 @@ public final class AsyncContext {
     }
   }
 
+  /**
+   * Notes that the current callback has taken another request's value from a queue. The request of
+   * an awaited context does run that value, but work that nothing awaits has no known request.
+   */
+  void receiveForeignValue() {
+    if (isDetached()) {
+      branch.owner.markUnknown();
+    } else {
+      ThreadContext.peekTop().hasForeignValue = true;
+    }
+  }
+
+  /** Charges {@code bytes} until the task that owns this context ends. */
+  boolean tryChargeRequest(int bytes) {
+    Task task = branch.owner.getTask();
+    return task != null && task.tryAddBytes(bytes);
+  }
+
   /** Joins the results that the context has received. Returns null outside any trace. */
   @Nullable Task obtainTask() {
     return branch.obtainTask();
@@ -334,14 +417,32 @@ public final class AsyncContext {
     return AgentRuntime.getSites()
         .getSite(
             entrySite,
-            concatenateFrames(
+            FrameLists.concatenateFrames(
                 ThreadContext.peekTop().framesKnown ? List.of() : CallbackFrames.listFrames(),
-                concatenateFrames(frames, branch.owner.getRoot().callerFrames)));
+                FrameLists.concatenateFrames(frames, branch.owner.getRoot().callerFrames)));
   }
 
   private AsyncContext createChild(AsyncOwner owner) {
     AsyncBranch child = branch.createChild(owner);
-    return child == null ? OVERFLOW : new AsyncContext(child, frames, null);
+    return child == null
+        ? OVERFLOW
+        : admitBranch(new AsyncContext(child, frames, null), owner == branch.owner ? this : null);
+  }
+
+  private static AsyncContext admitBranch(AsyncContext created, @Nullable AsyncContext owner) {
+    if (created == OVERFLOW || ContextMemory.tryAddMember(created.branch, BRANCH_BYTES, owner)) {
+      return created;
+    }
+    created.branch.markClosed();
+    return OVERFLOW;
+  }
+
+  /** For a new detached context. */
+  private AsyncContext inheritForeignValue() {
+    if (ThreadContext.peekTop().hasForeignValue) {
+      branch.owner.markUnknown();
+    }
+    return this;
   }
 
   private void adoptTask(AsyncOwner owner, @Nullable Task task) {
@@ -359,8 +460,8 @@ public final class AsyncContext {
   private void followSender(Activation top) {
     AsyncContext sender = top.getContext();
     AsyncBranch source = sender == null ? null : sender.branch;
-    long senderTraceId = top.getTraceId();
-    if (source == branch || senderTraceId == 0) {
+    long senderTraceId = source == branch ? 0 : top.getTraceId();
+    if (senderTraceId == 0) {
       return;
     }
     if (senderTraceId != getTraceId()) {
@@ -408,19 +509,7 @@ public final class AsyncContext {
   }
 
   private static AsyncContext createRoot(AsyncOwner owner) {
+    QueueProducers.enable();
     return new AsyncContext(new AsyncBranch(owner), List.of(), null);
-  }
-
-  /** Keeps the innermost {@link SiteCapture#MAX_FRAME_COUNT} frames. */
-  public static List<CodeFrame> concatenateFrames(List<CodeFrame> inner, List<CodeFrame> outer) {
-    if (inner.isEmpty() || outer.isEmpty()) {
-      return inner.isEmpty() ? outer : inner;
-    }
-    int count = Math.min(SiteCapture.MAX_FRAME_COUNT, inner.size() + outer.size());
-    List<CodeFrame> joined = new ArrayList<>(count);
-    for (int index = 0; index < count; index++) {
-      joined.add(index < inner.size() ? inner.get(index) : outer.get(index - inner.size()));
-    }
-    return joined;
   }
 }

@@ -14,7 +14,7 @@ final class AsyncOwner {
   /** Later work lies outside the analysis horizon of a request that has been answered. */
   private static final long MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(60);
 
-  /** Owns every branch past the limits of its parent. */
+  /** Owns every branch past the limits of its parent or of the memory budget. */
   static final AsyncOwner OVERFLOW = new AsyncOwner(null, false);
 
   /** Null unless the tree is a detached part of another. */

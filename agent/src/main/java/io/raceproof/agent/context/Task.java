@@ -318,11 +318,16 @@ public final class Task implements Joinable {
         backend.isReplay() ? backend.supplyValue(this, source, callerHash, realValue) : realValue;
     synchronized (this) {
       long addedBytes = ConsumedValues.getNextReservationBytes(values);
-      if (addedBytes == 0 || (reservation != null && reservation.tryAddBytes(addedBytes))) {
+      if (addedBytes == 0 || tryAddBytes(addedBytes)) {
         values = ConsumedValues.appendValue(values, new ConsumedValue(source, callerHash, value));
       }
     }
     return value;
+  }
+
+  /** Returns false past the budget, or after the task's end. */
+  boolean tryAddBytes(long bytes) {
+    return reservation != null && reservation.tryAddBytes(bytes);
   }
 
   private static void joinAll(List<Release> released, Task joiner) {

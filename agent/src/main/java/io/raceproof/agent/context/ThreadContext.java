@@ -21,15 +21,25 @@ final class ThreadContext {
 
   private static final MemoryAccount VIRTUAL_MEMORY = new MemoryAccount();
 
+  /**
+   * Some platform threads' contexts, indexed by thread id. A hit costs less than {@link #CURRENT}.
+   * A thread takes only a free slot, and frees it when it ends.
+   */
+  private static final @Nullable ThreadContext[] CACHED = new ThreadContext[1024];
+
   /** Stands for every virtual thread without a context. It stays empty. */
-  private static final Activation EMPTY = new ThreadContext(null, false).top;
+  private static final Activation EMPTY = new ThreadContext(null, null).top;
 
   Activation top;
   private @Nullable Reservation reservation;
 
-  private ThreadContext(@Nullable Task task, boolean tracksInvocations) {
+  /** Null for a virtual thread, which its context must not retain. */
+  private final @Nullable Thread platformThread;
+
+  private ThreadContext(@Nullable Task task, @Nullable Thread platformThread) {
+    this.platformThread = platformThread;
     top = new Activation(this, null, Activation.Kind.WORKER, task);
-    top.tracksInvocations = tracksInvocations;
+    top.tracksInvocations = platformThread != null;
   }
 
   /** Returns the current context, which the caller may change. */
@@ -52,7 +62,11 @@ final class ThreadContext {
 
   /** Frees the context of the calling thread, which is about to terminate. */
   static void removeCurrent() {
-    ThreadContext context = VIRTUAL.remove(Thread.currentThread());
+    Thread thread = Thread.currentThread();
+    if (findCached(thread) != null) {
+      CACHED[getCacheIndex(thread)] = null;
+    }
+    ThreadContext context = VIRTUAL.remove(thread);
     if (context != null) {
       EntryMemory.releaseBytes(context.reservation);
     }
@@ -69,17 +83,34 @@ final class ThreadContext {
   }
 
   private static ThreadContext getPlatformContext(Thread thread) {
+    ThreadContext cached = findCached(thread);
+    return cached != null ? cached : loadPlatformContext(thread);
+  }
+
+  private static @Nullable ThreadContext findCached(Thread thread) {
+    ThreadContext cached = CACHED[getCacheIndex(thread)];
+    return cached != null && cached.platformThread == thread ? cached : null;
+  }
+
+  private static int getCacheIndex(Thread thread) {
+    return (int) thread.getId() & (CACHED.length - 1);
+  }
+
+  private static ThreadContext loadPlatformContext(Thread thread) {
     ThreadContext context = CURRENT.get();
     if (context == null) {
-      context = new ThreadContext(HandOffs.THREADS.take(thread), true);
+      context = new ThreadContext(HandOffs.THREADS.take(thread), thread);
       CURRENT.set(context);
+      if (CACHED[getCacheIndex(thread)] == null) {
+        CACHED[getCacheIndex(thread)] = context;
+      }
     }
     return context;
   }
 
   /** Methods that are already running have gone untracked, so a call path would lack them. */
   private static ThreadContext createVirtualContext() {
-    ThreadContext context = new ThreadContext(null, false);
+    ThreadContext context = new ThreadContext(null, null);
     context.reservation = VIRTUAL_MEMORY.tryReserveFor(context, VIRTUAL_THREAD_BYTES);
     if (context.reservation == null) {
       AgentRuntime.getBackend().pauseRecording();

@@ -1,5 +1,6 @@
 package io.raceproof.agent.record;
 
+import io.raceproof.agent.context.ContextMemory;
 import io.raceproof.agent.memory.AgentMemory;
 import io.raceproof.emitter.EventBuffer;
 import io.raceproof.protocol.batch.Gap;
@@ -68,6 +69,7 @@ final class RecordingSwitch {
       AgentMemory.releaseAll();
     }
     AgentMemory.reclaimCollected();
+    ContextMemory.updateBalance();
   }
 
   private synchronized void updateState(boolean killRequested) {

@@ -115,6 +115,15 @@ public final class Advice {
     String value();
   }
 
+  /**
+   * The object that this public method without parameters returns, or null unless the instrumented
+   * class itself declares the method. The call is cheaper than one through an interface.
+   */
+  @Target(ElementType.PARAMETER)
+  public @interface Getter {
+    String value();
+  }
+
   /** The result of the same advice class's {@link Before} advice on this invocation. */
   @Target(ElementType.PARAMETER)
   public @interface State {}

@@ -29,6 +29,7 @@ final class AdviceMethod {
     THIS,
     ARGUMENT,
     FIELD,
+    GETTER,
     STATE,
     RETURN,
     THROWN,
@@ -38,7 +39,7 @@ final class AdviceMethod {
   }
 
   /** Where one parameter's value comes from. */
-  record Binding(Source source, int argumentIndex, String fieldName, Type type) {}
+  record Binding(Source source, int argumentIndex, String memberName, Type type) {}
 
   final String owner;
   final String name;
@@ -179,6 +180,7 @@ final class AdviceMethod {
       case "This" -> new Binding(Source.THIS, -1, "", type);
       case "Argument" -> new Binding(Source.ARGUMENT, getValue(annotation, "value", 0), "", type);
       case "Field" -> new Binding(Source.FIELD, -1, getValue(annotation, "value", ""), type);
+      case "Getter" -> new Binding(Source.GETTER, -1, getValue(annotation, "value", ""), type);
       case "Arguments" -> new Binding(Source.ARGUMENTS, -1, "", type);
       case "MethodSignature" -> new Binding(Source.METHOD_SIGNATURE, -1, "", type);
       case "State" -> new Binding(Source.STATE, -1, "", type);

@@ -13,6 +13,7 @@ import org.objectweb.asm.FieldVisitor;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.MethodNode;
 
 /** Applies one hook's advice to one class. Methods without advice are copied unparsed. */
@@ -32,7 +33,9 @@ final class ClassWeaver extends ClassVisitor {
       ClassReader reader, ClassWriter writer, String bridgeName, List<AdviceMethod> advice) {
     super(Opcodes.ASM9, writer);
     boolean hasFrames = reader.readUnsignedShort(MAJOR_VERSION_OFFSET) >= Opcodes.V1_6;
-    owner = new MethodWeaver.Owner(reader.getClassName(), fieldTypes, hasFrames);
+    owner =
+        new MethodWeaver.Owner(
+            reader.getClassName(), fieldTypes, findGetters(reader, advice), hasFrames);
     this.bridgeName = bridgeName;
     adviceMethods = advice;
     unmatched = new ArrayList<>(advice);
@@ -70,6 +73,24 @@ final class ClassWeaver extends ClassVisitor {
       fieldTypes.put(name, Type.getType(descriptor));
     }
     return super.visitField(access, name, descriptor, signature, value);
+  }
+
+  private static Map<String, String> findGetters(ClassReader reader, List<AdviceMethod> advice) {
+    boolean bound = false;
+    for (AdviceMethod method : advice) {
+      bound |= method.binds(AdviceMethod.Source.GETTER);
+    }
+    Map<String, String> descriptors = new HashMap<>();
+    if (bound) {
+      ClassNode type = new ClassNode();
+      reader.accept(type, ClassReader.SKIP_CODE);
+      for (MethodNode method : type.methods) {
+        if (method.desc.startsWith("()L")) {
+          descriptors.put(method.name, method.desc);
+        }
+      }
+    }
+    return descriptors;
   }
 
   private MethodVisitor weaveMethod(

@@ -24,7 +24,11 @@ import org.objectweb.asm.tree.TryCatchBlockNode;
  */
 final class MethodWeaver {
   /** The class that declares the method. */
-  record Owner(String name, Map<String, Type> fieldTypes, boolean hasFrames) {}
+  record Owner(
+      String name,
+      Map<String, Type> fieldTypes,
+      Map<String, String> getterDescriptors,
+      boolean hasFrames) {}
 
   private final Owner owner;
   private final MethodNode method;
@@ -244,13 +248,14 @@ final class MethodWeaver {
           }
         }
         case FIELD -> {
-          actual = owner.fieldTypes.get(binding.fieldName());
+          actual = owner.fieldTypes.get(binding.memberName());
           if (actual == null) {
-            throw new IllegalArgumentException("no field " + binding.fieldName());
+            throw new IllegalArgumentException("no field " + binding.memberName());
           }
           code.loadThis();
-          code.getField(Type.getObjectType(owner.name), binding.fieldName(), actual);
+          code.getField(Type.getObjectType(owner.name), binding.memberName(), actual);
         }
+        case GETTER -> invokeGetter(binding.memberName());
         case STATE -> loadLocal(expected, stateSlots.getOrDefault(advice.owner, -1));
         case THROWN -> loadLocal(expected, threw ? nextSlot : -1);
         case RETURN -> {
@@ -262,6 +267,16 @@ final class MethodWeaver {
       convertValue(actual, expected);
     }
     invokeBridge(advice);
+  }
+
+  private void invokeGetter(String name) {
+    String descriptor = owner.getterDescriptors.get(name);
+    if (descriptor == null) {
+      fragment.visitInsn(Opcodes.ACONST_NULL);
+    } else {
+      code.loadThis();
+      fragment.visitMethodInsn(Opcodes.INVOKEVIRTUAL, owner.name, name, descriptor, false);
+    }
   }
 
   private void loadArguments() {

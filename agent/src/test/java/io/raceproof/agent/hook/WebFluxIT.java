@@ -151,6 +151,21 @@ class WebFluxIT extends HttpServerContract {
   }
 
   @Test
+  void workForAnotherRequestsQueuedValueIsCountedInsteadOfAttributed() throws Exception {
+    app.post("/queue-value/other", "");
+    MarkedTrace running = MarkedTrace.post(app, "/run-value/none");
+
+    MarkedTrace.assertUnattributed(app, "other");
+    MarkedTrace.assertUnattributed(app, "supplied-other");
+    assertThat(running.precedesResponse("started")).isTrue();
+
+    MarkedTrace uncontended = MarkedTrace.post(app, "/run-value/same");
+
+    assertThat(uncontended.precedesResponse("same")).isFalse();
+    assertThat(uncontended.isOrdered("started", "supplied-same")).isTrue();
+  }
+
+  @Test
   void workerThatSeveralRequestsFeedIsCountedInsteadOfAttributed() throws Exception {
     MarkedTrace.post(app, "/feed-worker/own").waitForMark("own");
     app.post("/feed-worker/foreign", "");

@@ -53,7 +53,7 @@ final class CoroutineAdvice {
             .addCallerFrames();
     context.forkNow();
     TracedCoroutine coroutine = TracedCoroutine.register(job, context, true);
-    if (parent != null && structured && context.getTraceId() != 0) {
+    if (parent != null && structured && coroutine.context.getTraceId() != 0) {
       parent.addChild(coroutine);
     }
   }

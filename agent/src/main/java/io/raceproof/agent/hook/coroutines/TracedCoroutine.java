@@ -1,20 +1,25 @@
 package io.raceproof.agent.hook.coroutines;
 
 import io.raceproof.agent.context.AsyncContext;
+import io.raceproof.agent.context.ContextMemory;
 import io.raceproof.agent.context.Joinable;
+import io.raceproof.agent.context.TracedJob;
+import io.raceproof.agent.memory.SampledAccount;
 import io.raceproof.agent.util.Reflection;
-import io.raceproof.agent.util.WeakIdentityMap;
 import java.util.ArrayList;
 import java.util.List;
 import kotlin.coroutines.CoroutineContext;
 import org.jspecify.annotations.Nullable;
 
 /** The context of one coroutine, and the jobs that it joins. Thread-safe. */
-final class TracedCoroutine {
+final class TracedCoroutine implements SampledAccount.Member {
   /** Further children are not joined, and make the parent's labels inexact. */
   private static final int MAX_CHILD_COUNT = 256;
 
-  private static final WeakIdentityMap<Object, TracedCoroutine> BY_JOB = new WeakIdentityMap<>();
+  private static final int BYTES = 32;
+
+  /** Stands for every coroutine past a limit. It keeps no state. */
+  private static final TracedCoroutine OVERFLOW = new TracedCoroutine(AsyncContext.OVERFLOW, false);
 
   /** {@code Job.Key}, once a coroutine exists. */
   private static volatile CoroutineContext.@Nullable Key<?> jobKey;
@@ -28,7 +33,7 @@ final class TracedCoroutine {
 
   private List<TracedCoroutine> children = List.of();
   private boolean childOmitted;
-  private boolean completed;
+  private volatile boolean completed;
   private @Nullable Joinable result;
 
   /** The jobs for which the coroutine has suspended. Its own job is never among them. */
@@ -43,18 +48,29 @@ final class TracedCoroutine {
       CoroutineContext.Element job, AsyncContext context, boolean ownsBranch) {
     jobKey = job.getKey();
     TracedCoroutine coroutine = new TracedCoroutine(context, ownsBranch);
-    BY_JOB.put(job, coroutine);
+    if (context == AsyncContext.OVERFLOW
+        || !ContextMemory.tryAddMember(coroutine, BYTES, context)) {
+      if (ownsBranch) {
+        context.terminate();
+      }
+      coroutine = OVERFLOW;
+    }
+    ((TracedJob) job).setRaceproofState(coroutine);
     return coroutine;
   }
 
-  static @Nullable TracedCoroutine findByJob(Object job) {
-    return BY_JOB.get(job);
+  static @Nullable TracedCoroutine findByJob(@Nullable Object job) {
+    return job instanceof TracedJob traced ? (TracedCoroutine) traced.getRaceproofState() : null;
   }
 
   static @Nullable TracedCoroutine findByContext(@Nullable CoroutineContext context) {
     CoroutineContext.Key<?> key = jobKey;
-    Object job = key == null || context == null ? null : context.get(key);
-    return job == null ? null : BY_JOB.get(job);
+    return key == null || context == null ? null : findByJob(context.get(key));
+  }
+
+  @Override
+  public boolean hasEnded() {
+    return completed;
   }
 
   synchronized void addChild(TracedCoroutine child) {
@@ -69,7 +85,9 @@ final class TracedCoroutine {
   }
 
   void setAwaitedJobs(List<?> jobs) {
-    awaitedJobs = jobs;
+    if (this != OVERFLOW) {
+      awaitedJobs = jobs;
+    }
   }
 
   /** A wait that was cancelled, or that failed early, joins only the jobs that have completed. */
@@ -80,7 +98,7 @@ final class TracedCoroutine {
     }
     awaitedJobs = List.of();
     for (Object job : jobs) {
-      TracedCoroutine awaited = BY_JOB.get(job);
+      TracedCoroutine awaited = findByJob(job);
       if (awaited == null) {
         context.joinHandle(job);
       } else if ((Boolean) Reflection.requireProperty(job, "isCompleted")) {
@@ -117,7 +135,7 @@ final class TracedCoroutine {
     if (complete() != null) {
       context.attachToHandle(job);
     }
-    BY_JOB.remove(job);
+    ((TracedJob) job).setRaceproofState(null);
   }
 
   private void joinCoroutine(TracedCoroutine other) {

@@ -2,32 +2,45 @@ package io.raceproof.agent.hook.reactor;
 
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.context.AsyncContext;
+import io.raceproof.agent.context.ContextMemory;
+import io.raceproof.agent.memory.SampledAccount;
+import io.raceproof.agent.site.FrameLists;
 import io.raceproof.protocol.event.CodeFrame;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Where application code obtained a publisher, and for which request. A publisher's operations run
- * after that code has returned, so these frames stand for their stack. Thread-safe.
+ * after that code has returned, so these frames stand for their stack.
+ *
+ * <p>The application's hand-off of a publisher publishes these fields. Their values are immutable,
+ * so concurrent first subscriptions can only both count as the first.
  */
-public final class Assembly {
-  /** Lets the publishers of one call site share its frame. Indexed by a hash. */
-  private static final AtomicReferenceArray<List<CodeFrame>> RECENT_FRAMES =
-      new AtomicReferenceArray<>(1024);
+public final class Assembly implements SampledAccount.Member {
+  private static final int BYTES = 24;
+
+  /** Stands for every assembly past the memory budget. */
+  private static final Assembly OVERFLOW = new Assembly(null);
 
   /** Innermost first. */
-  private volatile List<CodeFrame> frames = List.of();
+  private List<CodeFrame> frames = List.of();
 
   /** Null from the first subscription on. */
-  private volatile @Nullable AsyncContext assembler = AsyncContext.captureTrace();
+  private @Nullable AsyncContext assembler;
 
   /**
    * A publisher that is reused keeps its frames, so that they do not depend on its later callers.
    */
-  private volatile boolean subscribed;
+  private boolean subscribed;
 
-  private Assembly() {}
+  private Assembly(@Nullable AsyncContext assembler) {
+    this.assembler = assembler;
+  }
+
+  @Override
+  public boolean hasEnded() {
+    return subscribed;
+  }
 
   /** Runs after application code has applied one of Reactor's own operators. */
   public static void markOperator(@Nullable Object publisher) {
@@ -43,10 +56,10 @@ public final class Assembly {
       @Nullable Object publisher, String className, String methodName, String fileName, int line) {
     try {
       Assembly assembly = obtainAssembly(publisher);
-      if (assembly != null && !assembly.subscribed) {
+      if (assembly != null && assembly != OVERFLOW && !assembly.subscribed) {
         assembly.frames =
-            AsyncContext.concatenateFrames(
-                assembly.frames, obtainFrame(className, methodName, fileName, line));
+            FrameLists.concatenateFrames(
+                assembly.frames, FrameLists.obtainSingleton(className, methodName, fileName, line));
       }
     } catch (RuntimeException | Error failure) {
       AgentRuntime.getBackend().reportFailure(SubscriberRole.LIBRARY, failure);
@@ -62,27 +75,21 @@ public final class Assembly {
    * queued stays that request's work, whoever subscribes to it first.
    */
   AsyncContext enterPublisher(AsyncContext downstream) {
+    if (this == OVERFLOW) {
+      return AsyncContext.OVERFLOW;
+    }
     AsyncContext owner = assembler;
     if (!subscribed) {
       subscribed = true;
       assembler = null;
     }
-    if (owner != null && owner.getTraceId() != downstream.getTraceId() && !owner.hasExpired()) {
+    if (owner != null
+        && owner != downstream
+        && owner.getTraceId() != downstream.getTraceId()
+        && !owner.hasExpired()) {
       return owner.forkDetached().addFrames(this, frames);
     }
     return frames.isEmpty() ? downstream : downstream.addFrames(this, frames);
-  }
-
-  private static List<CodeFrame> obtainFrame(
-      String className, String methodName, String fileName, int line) {
-    CodeFrame frame = new CodeFrame(className, methodName, fileName, line);
-    int index = Math.floorMod(frame.hashCode(), RECENT_FRAMES.length());
-    List<CodeFrame> recent = RECENT_FRAMES.get(index);
-    if (recent == null || !recent.get(0).equals(frame)) {
-      recent = List.of(frame);
-      RECENT_FRAMES.set(index, recent);
-    }
-    return recent;
   }
 
   private static @Nullable Assembly obtainAssembly(@Nullable Object publisher) {
@@ -91,7 +98,9 @@ public final class Assembly {
     }
     Assembly assembly = traced.getRaceproofAssembly();
     if (assembly == null) {
-      assembly = new Assembly();
+      AsyncContext assembler = AsyncContext.captureTrace();
+      assembly = new Assembly(assembler);
+      assembly = ContextMemory.tryAddMember(assembly, BYTES, assembler) ? assembly : OVERFLOW;
       traced.setRaceproofAssembly(assembly);
     }
     return assembly;

@@ -1,6 +1,7 @@
 package io.raceproof.agent.hook.reactor;
 
 import io.raceproof.agent.context.AsyncContext;
+import io.raceproof.agent.context.TracedJob;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
@@ -15,8 +16,13 @@ import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.VarInsnNode;
 
-/** Implements {@link TracedSubscriber} and {@link TracedPublisher} in Reactor's classes. */
+/**
+ * Implements {@link TracedSubscriber} and {@link TracedPublisher} in Reactor's classes, and {@link
+ * TracedJob} in Kotlin's coroutines.
+ */
 final class FieldInjector {
+  static final String COROUTINE = "kotlinx/coroutines/AbstractCoroutine";
+
   private static final String PACKAGE = ReactorTransformer.PACKAGE;
   private static final Set<String> CALLBACK_NAMES =
       Set.of("onSubscribe", "onNext", "onError", "onComplete", "request", "run");
@@ -35,6 +41,8 @@ final class FieldInjector {
     reader.accept(type, 0);
     if (type.name.equals(PACKAGE + "Mono") || type.name.equals(PACKAGE + "Flux")) {
       addProperty(type, TracedPublisher.class, "Assembly", Type.getType(Assembly.class));
+    } else if (type.name.equals(COROUTINE)) {
+      addProperty(type, TracedJob.class, "State", Type.getType(Object.class));
     } else if (isSubscriber(type)) {
       addContext(type, findRole(type.name));
     } else {

@@ -8,7 +8,10 @@ import java.security.ProtectionDomain;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
 
-/** Makes the changes for Reactor that advice cannot: new fields, and new calls in applications. */
+/**
+ * Makes the changes for Reactor and coroutines that advice cannot: new fields, and new calls in
+ * applications.
+ */
 public final class ReactorTransformer implements ClassFileTransformer {
   static final String PACKAGE = "reactor/core/publisher/";
   private static final String LETTUCE_SUBSCRIPTION = SignalAdvice.LETTUCE.replace('.', '/');
@@ -31,7 +34,9 @@ public final class ReactorTransformer implements ClassFileTransformer {
     }
     try {
       byte[] rewritten = null;
-      if (internalName.startsWith(PACKAGE) || internalName.equals(LETTUCE_SUBSCRIPTION)) {
+      if (internalName.startsWith(PACKAGE)
+          || internalName.equals(LETTUCE_SUBSCRIPTION)
+          || internalName.equals(FieldInjector.COROUTINE)) {
         rewritten = FieldInjector.injectFields(new ClassReader(classFile));
       } else if (CodeOwner.isStableApplicationClass(internalName.replace('/', '.'))) {
         rewritten = AssemblyRewriter.rewriteClass(new ClassReader(classFile));

@@ -1,10 +1,11 @@
 package io.raceproof.agent.hook.reactor;
 
-import io.raceproof.agent.context.Activation;
 import io.raceproof.agent.context.AsyncContext;
+import io.raceproof.agent.context.Resumption;
 import io.raceproof.agent.weave.Advice.After;
 import io.raceproof.agent.weave.Advice.Before;
 import io.raceproof.agent.weave.Advice.Field;
+import io.raceproof.agent.weave.Advice.Getter;
 import io.raceproof.agent.weave.Advice.Return;
 import io.raceproof.agent.weave.Advice.State;
 import io.raceproof.agent.weave.Advice.This;
@@ -16,6 +17,9 @@ final class SignalAdvice {
   private static final String REACTOR = SubscriptionAdvice.PACKAGE + "*";
 
   static final String LETTUCE = "io.lettuce.core.RedisPublisher$RedisSubscription";
+
+  private static final String GET_CONTEXT = "getRaceproofContext";
+  private static final String GET_ROLE = "getRaceproofRole";
 
   private static final String ON_NEXT = "onNext(Ljava/lang/Object;)V";
   private static final String TRY_ON_NEXT = "tryOnNext(Ljava/lang/Object;)Z";
@@ -36,32 +40,39 @@ final class SignalAdvice {
       type = REACTOR,
       method = {ON_NEXT, TRY_ON_NEXT},
       optional = true)
-  static @Nullable Activation beginElement(@This Object subscriber) {
-    return beginSignal(subscriber, false);
+  static @Nullable Resumption beginElement(
+      @This Object subscriber,
+      @Getter(GET_CONTEXT) @Nullable AsyncContext context,
+      @Getter(GET_ROLE) @Nullable SubscriberRole role) {
+    return beginSignal(subscriber, context, role, false);
   }
 
   @Before(
       type = REACTOR,
       method = {ON_ERROR, ON_COMPLETE},
       optional = true)
-  static @Nullable Activation beginTermination(@This Object subscriber) {
-    return beginSignal(subscriber, true);
+  static @Nullable Resumption beginTermination(
+      @This Object subscriber,
+      @Getter(GET_CONTEXT) @Nullable AsyncContext context,
+      @Getter(GET_ROLE) @Nullable SubscriberRole role) {
+    return beginSignal(subscriber, context, role, true);
   }
 
   @Before(
       type = REACTOR,
       method = {ON_SUBSCRIBE, REQUEST, RUN},
       optional = true)
-  static @Nullable Activation beginCallback(@This Object subscriber) {
-    AsyncContext context = findContext(subscriber);
-    return context == null ? null : context.resume();
+  static @Nullable Resumption beginCallback(
+      @This Object subscriber, @Getter(GET_CONTEXT) @Nullable AsyncContext ownContext) {
+    AsyncContext context = ownContext != null ? ownContext : findContext(subscriber);
+    return context == null || context.isCurrent() ? null : context.enter();
   }
 
   @Before(
       type = REACTOR,
       method = {CANCEL, DISPOSE},
       optional = true)
-  static @Nullable Activation beginCancellation(@This Object subscriber) {
+  static @Nullable Resumption beginCancellation(@This Object subscriber) {
     AsyncContext context = findContext(subscriber);
     if (context == null) {
       return null;
@@ -88,22 +99,22 @@ final class SignalAdvice {
       },
       optional = true)
   static void endSignal(
-      @State @Nullable Activation activation, @Thrown @Nullable Throwable failure) {
-    if (activation != null) {
-      activation.close();
+      @State @Nullable Resumption resumption, @Thrown @Nullable Throwable failure) {
+    if (resumption != null) {
+      resumption.close();
     }
   }
 
   @Before(type = LETTUCE, method = "dispatchCommand(")
-  static @Nullable Activation beginCommand(@This Object subscription) {
+  static @Nullable Resumption beginCommand(@This Object subscription) {
     AsyncContext context = findContext(subscription);
     return context == null ? null : context.activateInLibrary();
   }
 
   @After(type = LETTUCE, method = "dispatchCommand(")
   static void endCommand(
-      @State @Nullable Activation activation, @Thrown @Nullable Throwable failure) {
-    endSignal(activation, failure);
+      @State @Nullable Resumption resumption, @Thrown @Nullable Throwable failure) {
+    endSignal(resumption, failure);
   }
 
   /** A subscriber that polls a synchronous source gets no terminal signal from it. */
@@ -136,15 +147,25 @@ final class SignalAdvice {
     return subscriber instanceof TracedSubscriber traced ? traced.getRaceproofContext() : null;
   }
 
-  private static @Nullable Activation beginSignal(Object subscriber, boolean terminal) {
-    AsyncContext context = findContext(subscriber);
+  /** {@code ownRole} is null in a class that inherits its context, or has none. */
+  private static @Nullable Resumption beginSignal(
+      Object subscriber,
+      @Nullable AsyncContext ownContext,
+      @Nullable SubscriberRole ownRole,
+      boolean terminal) {
+    AsyncContext context = ownRole != null ? ownContext : findContext(subscriber);
     if (context == null) {
       return null;
     }
-    SubscriberRole role = ((TracedSubscriber) subscriber).getRaceproofRole();
-    if (role == SubscriberRole.OPERATOR) {
-      return context.resumeWithSignal();
-    }
+    SubscriberRole role =
+        ownRole != null ? ownRole : ((TracedSubscriber) subscriber).getRaceproofRole();
+    return role == SubscriberRole.OPERATOR
+        ? context.resumeWithSignal()
+        : deliverSignal(context, role, terminal);
+  }
+
+  private static @Nullable Resumption deliverSignal(
+      AsyncContext context, SubscriberRole role, boolean terminal) {
     context.receiveSignal();
     boolean awaited = role == SubscriberRole.BRANCH || role == SubscriberRole.BLOCKING;
     AsyncContext receiver = awaited ? context.deliverResult() : context;

@@ -1,7 +1,7 @@
 package io.raceproof.agent.hook.reactor;
 
-import io.raceproof.agent.context.Activation;
 import io.raceproof.agent.context.AsyncContext;
+import io.raceproof.agent.context.Resumption;
 import io.raceproof.agent.weave.Advice.After;
 import io.raceproof.agent.weave.Advice.Argument;
 import io.raceproof.agent.weave.Advice.Before;
@@ -22,21 +22,21 @@ final class SubscriptionAdvice {
       type = PACKAGE + "*",
       method = {SUBSCRIBE, SUBSCRIBE_ANY},
       optional = true)
-  static Activation beginSubscription(@This Object publisher, @Argument(0) Object subscriber) {
+  static Resumption beginSubscription(@This Object publisher, @Argument(0) Object subscriber) {
     AsyncContext current = AsyncContext.getCurrent();
     Assembly assembly = Assembly.findAssembly(publisher);
     if (current != null && assembly != null && current.isDeclaredBy(assembly)) {
       // One subscribe method of this publisher calls another.
-      return current.activate();
+      return current.enter();
     }
     AsyncContext context = selectContext(current, subscriber, assembly != null);
     if (assembly == null) {
-      return context.activate();
+      return context.enter();
     }
     AsyncContext upstream = assembly.enterPublisher(context);
-    Activation activation = context.activate();
+    Resumption resumption = context.enter();
     upstream.replaceCurrent();
-    return activation;
+    return resumption;
   }
 
   @After(
@@ -44,9 +44,9 @@ final class SubscriptionAdvice {
       method = {SUBSCRIBE, SUBSCRIBE_ANY},
       optional = true)
   static void endSubscription(
-      @State @Nullable Activation activation, @Thrown @Nullable Throwable failure) {
-    if (activation != null) {
-      activation.close();
+      @State @Nullable Resumption resumption, @Thrown @Nullable Throwable failure) {
+    if (resumption != null) {
+      resumption.close();
     }
   }
 

@@ -12,6 +12,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.raceproof.agent.context.Activation;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.context.AsyncContext;
+import io.raceproof.agent.context.Resumption;
 import io.raceproof.agent.context.Tracer;
 import io.raceproof.agent.http.HeaderCapture;
 import io.raceproof.agent.http.RequestHead;
@@ -124,7 +125,7 @@ final class ServerRecorder extends ChannelDuplexHandler {
 
   /** A write from another thread arrives without a context, or inside that of another request. */
   private static void recordHead(Exchange exchange, int status, HttpHeaders headers) {
-    try (Activation ignored = exchange.context.resumeWithSignal()) {
+    try (Resumption ignored = exchange.context.resumeWithSignal()) {
       exchange.recording.respond(
           status,
           captureHeaders(headers),

@@ -2,10 +2,14 @@ package com.example.spring;
 
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.springframework.boot.SpringApplication;
 import org.springframework.boot.autoconfigure.SpringBootApplication;
 import org.springframework.core.env.Environment;
@@ -16,6 +20,7 @@ import org.springframework.web.bind.annotation.PostMapping;
 import org.springframework.web.bind.annotation.RequestBody;
 import org.springframework.web.bind.annotation.RestController;
 import org.springframework.web.reactive.function.client.WebClient;
+import reactor.core.Disposable;
 import reactor.core.publisher.Flux;
 import reactor.core.publisher.FluxSink;
 import reactor.core.publisher.Mono;
@@ -29,10 +34,14 @@ import reactor.core.scheduler.Schedulers;
 @SpringBootApplication
 @RestController
 public class WebFluxContractApp {
+  private static final List<Disposable> IDLE_SUBSCRIPTIONS = new ArrayList<>();
+
   private final Environment environment;
   private final WebClient client = WebClient.create();
   private final Queue<MonoSink<String>> waiters = new ConcurrentLinkedQueue<>();
   private final Queue<Mono<String>> queuedWork = new ConcurrentLinkedQueue<>();
+  private final Queue<String> queuedValues = new ArrayDeque<>();
+  private final Queue<Supplier<Mono<String>>> queuedSuppliers = new ConcurrentLinkedQueue<>();
   private final Mono<String> cached = Mono.<String>create(waiters::add).cache();
   private volatile FluxSink<String> worker;
 
@@ -42,6 +51,13 @@ public class WebFluxContractApp {
 
   public static void main(String[] arguments) {
     var context = SpringApplication.run(WebFluxContractApp.class, arguments);
+    int idleCount = context.getEnvironment().getProperty("idle.count", Integer.class, 0);
+    for (int index = 1; index <= idleCount; index++) {
+      IDLE_SUBSCRIPTIONS.add(Mono.never().subscribe());
+      if (index == idleCount / 2) {
+        System.gc();
+      }
+    }
     System.out.println("port " + context.getEnvironment().getProperty("local.server.port"));
   }
 
@@ -113,6 +129,35 @@ public class WebFluxContractApp {
     }
     worker.next(element);
     return mark("/fed");
+  }
+
+  @PostMapping("/queue-value/{name}")
+  public void queueValue(@PathVariable("name") String name) {
+    synchronized (queuedValues) {
+      queuedValues.add(name);
+    }
+    queuedSuppliers.add(() -> mark("/supplied-" + name));
+  }
+
+  /** Queues a value too, and starts work for the oldest value and the oldest supplier. */
+  @PostMapping("/run-value/{name}")
+  public Mono<String> runValue(@PathVariable("name") String name) {
+    if (!name.equals("none")) {
+      queueValue(name);
+    }
+    Mono.defer(() -> mark("/" + pollValue())).subscribe();
+    return mark("/started").doOnNext(value -> queuedSuppliers.remove().get().subscribe());
+  }
+
+  @PostMapping("/dispose-idle")
+  public void disposeIdleSubscriptions() {
+    IDLE_SUBSCRIPTIONS.forEach(Disposable::dispose);
+  }
+
+  private String pollValue() {
+    synchronized (queuedValues) {
+      return queuedValues.poll();
+    }
   }
 
   private Mono<?> applyOperator(String name) {
