@@ -62,12 +62,14 @@ final class JobSelector {
   private final SlotUsage usage;
   private final LeaseTable leases;
   private final JobIndex index;
+  private final AnomalyPreemption preemption;
   private int leasesSinceReportedJob;
   private int leasesSinceOverdueJob;
 
   JobSelector(UntestedClasses untested, SlotUsage usage, LeaseTable leases, long lastJobId) {
     this.usage = usage;
     this.leases = leases;
+    preemption = new AnomalyPreemption(leases, usage);
     index = new JobIndex(new JobRanker(recent, usage, leases, untested), lastJobId);
   }
 
@@ -97,6 +99,9 @@ final class JobSelector {
     }
     JobRank selected = waiting.get();
     shares.recordLease(selected.job().id(), selected.tier(), request.now());
+    if (selected.tier() == JobTier.NEW_ANOMALY) {
+      preemption.recordLease();
+    }
     leaseCountsByTier.merge(selected.tier(), 1L, Long::sum);
     leasesSinceOverdueJob = (leasesSinceOverdueJob + 1) % LEASES_PER_OVERDUE_JOB;
     leasesSinceReportedJob =
@@ -132,6 +137,17 @@ final class JobSelector {
     index.addNewJobs(state, now);
     index.addEarlierJobs(state, now);
     index.sweepRanks(state, now);
+  }
+
+  /** Returns whether {@code lease} must give its slot to a new anomaly. */
+  boolean tryPreemptForAnomaly(
+      ControllerState state, Job running, SlotUsage.LeaseId lease, Instant now) {
+    return preemption.isPreemptible(running, lease, now)
+        && preemption.tryTakeSlot(
+            index.listFirstJobs(JobTier.NEW_ANOMALY, MAX_PREEMPTING_CANDIDATE_COUNT).stream()
+                .filter(job -> state.getJobs().findJob(job.id()).isPresent())
+                .toList(),
+            now);
   }
 
   /** Whether an untested class with a lower cost than {@code running} has waited too long. */

@@ -148,6 +148,8 @@ final class LeaseService implements ReplayQueue {
           SlotUsage.LeaseId lease = extendLease(state, job, workerId, now);
           if (usage.isPreemptible(job, now) && selector.hasPreemptingJob(state, job, now)) {
             usage.recordPreemption(state, job, lease, now);
+          } else if (selector.tryPreemptForAnomaly(state, job, lease, now)) {
+            usage.markPreempted(state, job, lease, now);
           }
           return usage.isPreempted(lease) ? LeaseStatus.PREEMPTED : LeaseStatus.RENEWED;
         });

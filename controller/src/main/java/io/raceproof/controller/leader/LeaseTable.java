@@ -78,6 +78,14 @@ final class LeaseTable {
         .map(leased -> leased.leasesByWorker.get(workerId));
   }
 
+  /** Whether another worker began the job before {@code startedAt}, and still runs it. */
+  boolean hasEarlierLease(long jobId, Instant startedAt) {
+    LeasedJob leased = leasedJobs.get(jobId);
+    return leased != null
+        && leased.leasesByWorker.values().stream()
+            .anyMatch(lease -> lease.startedAt().isBefore(startedAt));
+  }
+
   /** Starts or renews a lease. */
   void extendLease(Job job, String workerId, Map<String, Long> fingerprints, Instant now) {
     if (!isLeased(job.id())) {

@@ -129,8 +129,7 @@ final class SlotUsage {
    * doubles with each preemption of the job, so that it ends, and while all replays are slow.
    */
   boolean isPreemptible(Job job, Instant now) {
-    int doublingCount =
-        Math.max(preemptionCounts.getOrDefault(job.id(), 0), awaitsFastVerdict ? 1 : 0);
+    int doublingCount = Math.max(countPreemptions(job), awaitsFastVerdict ? 1 : 0);
     return !now.isBefore(lastSwitchAt.plus(PREEMPTION_DELAY.multipliedBy(1L << doublingCount)));
   }
 
@@ -139,9 +138,18 @@ final class SlotUsage {
     return run != null && run.preempted;
   }
 
-  void recordPreemption(ControllerState state, Job job, LeaseId lease, Instant now) {
+  int countPreemptions(Job job) {
+    return preemptionCounts.getOrDefault(job.id(), 0);
+  }
+
+  void markPreempted(ControllerState state, Job job, LeaseId lease, Instant now) {
     extendRun(state, job, lease, now).preempted = true;
     preemptionCounts.merge(job.id(), 1, Integer::sum);
+  }
+
+  /** Marks {@code lease} as preempted for its slowness, which delays the next such preemption. */
+  void recordPreemption(ControllerState state, Job job, LeaseId lease, Instant now) {
+    markPreempted(state, job, lease, now);
     lastSwitchAt = now;
     awaitsFastVerdict = true;
   }

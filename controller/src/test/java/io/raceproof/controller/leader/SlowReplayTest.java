@@ -16,6 +16,8 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -103,6 +105,54 @@ class SlowReplayTest {
 
     assertThat(verdictSeconds).hasSize(8);
     assertThat(preemptionCount).isEqualTo(1);
+  }
+
+  @Test
+  void newAnomaliesTakeOnlyAsManySlotsAsTheyNeedFromJobsWithoutOne() throws IOException {
+    for (int index = 1; index <= 8; index++) {
+      submitJob(createWitness(index, 1, Anomaly.NONE), "service-" + index, index, 100);
+    }
+    runWorker(4, 10);
+    List<Witness> bugs = List.of(createAnomaly(101), createAnomaly(102));
+    for (Witness bug : bugs) {
+      submitJob(bug, "shop", 100, 10);
+    }
+
+    runWorker(4, 15);
+
+    assertThat(verdictSeconds).containsOnlyKeys(bugs);
+    assertThat(preemptionCount).isEqualTo(2);
+  }
+
+  @Test
+  void newAnomalyTakesTheSlotOfABackupButNotOfTheFirstLease() throws IOException {
+    ReplayQueue queue = leader.getService(ReplayQueue.class);
+    submitJob(createAnomaly(1), "slow", 1, 100);
+    runWorker(1, 12);
+    ReplayJob backup = Objects.requireNonNull(queue.leaseJob("other", Set.of()));
+    submitJob(createAnomaly(2), "shop", 2, 10);
+
+    for (int step = 0; step < 5; step++) {
+      leader.reportWorker("other", 1);
+      runWorker(1, 1);
+    }
+
+    assertThat(preemptionCount).isZero();
+    assertThat(queue.renewLease("other", backup.jobId()))
+        .isEqualTo(ReplayQueue.LeaseStatus.PREEMPTED);
+  }
+
+  @Test
+  void jobWithoutAnAnomalyEndsDespiteAStreamOfAnomalies() throws IOException {
+    Witness ordinary = createWitness(1, 1, Anomaly.NONE);
+    submitJob(ordinary, "shop", 1, 25);
+    for (int index = 2; index < 10; index++) {
+      runWorker(1, 20);
+      submitJob(createAnomaly(index), "service-" + index, index, 2);
+    }
+
+    assertThat(verdictSeconds).containsKey(ordinary);
+    assertThat(preemptionCount).isEqualTo(2);
   }
 
   private void submitJob(Witness witness, String service, int endpointId, int durationSeconds)
