@@ -42,10 +42,12 @@ final class CandidateAssembler {
   private static final Logger LOGGER = LoggerFactory.getLogger(CandidateAssembler.class);
   private static final int MAX_LOOKUP_COUNT = 8;
 
-  /** Further lookups for each kind of anomaly, which only its expedited jobs may use. */
+  /** Further lookups for each {@link LookupPool}, which only its expedited jobs may use. */
   private static final int EXPEDITED_LOOKUP_COUNT = 2;
 
   private static final long BUDGET_BYTES = 32 << 20;
+  private static final long MIN_RETRY_MICROS = 100_000;
+  private static final long SAMPLED_RETRY_MICROS = 1_000_000;
   private static final long MAX_RETRY_MICROS = 2_000_000;
 
   /** A submission mostly waits for the controllers' disks. */
@@ -56,8 +58,18 @@ final class CandidateAssembler {
    */
   private static final long TURN_MICROS = 1_000_000;
 
+  /** The same for an expedited job whose class is never sampled. */
+  private static final long UNSAMPLED_LEAD_MICROS = 30_000_000;
+
   private static final Comparator<Job> URGENT_FIRST =
-      Comparator.comparingLong(job -> job.nextLookupMicros + job.turn * TURN_MICROS);
+      Comparator.comparingLong(
+          job ->
+              job.nextLookupMicros
+                  + job.turn * TURN_MICROS
+                  - (job.expedited && !job.isSampled() ? UNSAMPLED_LEAD_MICROS : 0));
+
+  /** Equal cache fills show the anomaly of a lost update, but their classes are sampled. */
+  private record LookupPool(Anomaly anomaly, boolean sampled) {}
 
   private record Submission(Job job, Candidate candidate) {}
 
@@ -86,8 +98,12 @@ final class CandidateAssembler {
       this.earliestMicros = assembly.getEarliestMicros();
     }
 
-    Anomaly getAnomaly() {
-      return assembly.getOffer().witness().anomaly();
+    boolean isSampled() {
+      return assembly.getOffer().witness().sampleGroups() != null;
+    }
+
+    LookupPool getLookupPool() {
+      return new LookupPool(assembly.getOffer().witness().anomaly(), isSampled());
     }
   }
 
@@ -151,23 +167,23 @@ final class CandidateAssembler {
             .filter(job -> !job.busy && job.nextLookupMicros <= now)
             .sorted(URGENT_FIRST)
             .toList();
-    List<Anomaly> expeditedAnomalies =
+    List<LookupPool> expeditedPools =
         jobs.stream()
             .filter(job -> job.usesExpeditedLookup)
-            .map(Job::getAnomaly)
+            .map(Job::getLookupPool)
             .collect(Collectors.toCollection(ArrayList::new));
-    int freeCount = MAX_LOOKUP_COUNT - lookups.getPendingCount() + expeditedAnomalies.size();
+    int freeCount = MAX_LOOKUP_COUNT - lookups.getPendingCount() + expeditedPools.size();
     for (Job job : due) {
       boolean expedites =
           freeCount <= 0
               && job.expedited
-              && Collections.frequency(expeditedAnomalies, job.getAnomaly())
+              && Collections.frequency(expeditedPools, job.getLookupPool())
                   < EXPEDITED_LOOKUP_COUNT;
       if ((freeCount > 0 || expedites) && job.assembly.isDecidable(view)) {
         freeCount--;
         job.usesExpeditedLookup = expedites;
         if (expedites) {
-          expeditedAnomalies.add(job.getAnomaly());
+          expeditedPools.add(job.getLookupPool());
         }
         job.assembly.startRound(view);
         startLookup(job, view, List.of(), job.assembly.listUncoveredKeys(List.of()));
@@ -231,8 +247,14 @@ final class CandidateAssembler {
     if (candidate == null) {
       long now = platform.scheduler().getMonotonicMicros();
       suspendJob(job);
+      // Each round fetches the traces again, and an append without a consumer is awaited for 5 s.
       job.nextLookupMicros =
-          now + Math.min(MAX_RETRY_MICROS, 100_000 + (now - job.acceptedMicros) / 3);
+          now
+              + Math.min(
+                  MAX_RETRY_MICROS,
+                  job.isSampled()
+                      ? SAMPLED_RETRY_MICROS + now - job.acceptedMicros
+                      : MIN_RETRY_MICROS + (now - job.acceptedMicros) / 3);
     } else {
       if (!candidate.missingEvidence().isEmpty()) {
         onIncomplete.accept(job.assembly.getOffer(), candidate.missingEvidence());

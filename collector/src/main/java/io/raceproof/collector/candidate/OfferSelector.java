@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 final class OfferSelector {
   private static final Comparator<DueOffer> STRONGEST_FIRST =
       Comparator.comparing((DueOffer due) -> due.offer().witness().anomaly())
+          .thenComparing(due -> due.offer().witness().sampleGroups() != null)
           .thenComparingLong(due -> due.queue().getNextOfferMicros());
 
   record DueOffer(WitnessQueue queue, WitnessOffer offer) {}

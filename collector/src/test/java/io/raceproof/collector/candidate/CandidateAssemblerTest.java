@@ -29,6 +29,7 @@ import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Site;
 import io.raceproof.protocol.event.TaskState;
 import io.raceproof.protocol.witness.Anomaly;
+import io.raceproof.protocol.witness.SampleGroups;
 import io.raceproof.protocol.witness.Signature;
 import io.raceproof.protocol.witness.Witness;
 import java.util.ArrayDeque;
@@ -36,6 +37,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -124,7 +126,43 @@ class CandidateAssemblerTest implements Scheduler {
         .containsExactly(1001L, 1002L);
   }
 
+  @Test
+  void unsampledAnomalyHasLookupsBesideABacklogOfSampledOnes() {
+    addSampledBacklog();
+    assembler.startLookups();
+    requests.clear();
+
+    assembler.addExpeditedAssembly(createAssembly(1000), PatternTurns.MAX_TURN);
+    assembler.startLookups();
+
+    assertThat(requests)
+        .extracting(request -> ((PeerMessage.LookupRequest) request).keys().get(0).id())
+        .containsExactly(1000L);
+  }
+
+  @Test
+  void unsampledAnomalyPrecedesOlderSampledOnes() {
+    addSampledBacklog();
+    nowMicros += 10 * SECOND;
+
+    assembler.addExpeditedAssembly(createAssembly(1000), PatternTurns.MAX_TURN);
+    assembler.startLookups();
+
+    assertThat(((PeerMessage.LookupRequest) requests.remove()).keys().get(0).id()).isEqualTo(1000);
+  }
+
+  private void addSampledBacklog() {
+    for (long traceId = 1; traceId <= 20; traceId++) {
+      assembler.addExpeditedAssembly(
+          createAssembly(traceId, new SampleGroups(List.of(traceId), List.of(traceId))), 0);
+    }
+  }
+
   private static CandidateAssembly createAssembly(long traceId) {
+    return createAssembly(traceId, null);
+  }
+
+  private static CandidateAssembly createAssembly(long traceId, @Nullable SampleGroups groups) {
     EventId access = new EventId(traceId, StepPath.of(1));
     Witness witness =
         new Witness(
@@ -137,7 +175,8 @@ class CandidateAssemblerTest implements Scheduler {
             List.of(),
             10 * SECOND,
             10 * SECOND);
-    return new CandidateAssembly(new WitnessOffer(witness, true, 1), CollectorSettings.DEFAULT);
+    return new CandidateAssembly(
+        new WitnessOffer(witness.withSampleGroups(groups), true, 1), CollectorSettings.DEFAULT);
   }
 
   /** Returns the only event so far of a request that has not ended. */
