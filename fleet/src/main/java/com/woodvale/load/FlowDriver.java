@@ -58,7 +58,7 @@ final class FlowDriver {
             flow.createShop(redis),
             checkout == null || flow.route() == null
                 ? null
-                : new CheckoutClient(checkout, flow.route()),
+                : new CheckoutClient(checkout, flow.route(), flow.variant().hasOptionalItems()),
             new LoadHost(share.hostIndex(), share.topology().hosts().size()),
             share.profile(),
             executor,

@@ -17,6 +17,8 @@ public final class ServiceClient {
   /** Starts the names of an item's fields in a checkout's requests and responses. */
   public static final String ITEM_PREFIX = "item_";
 
+  public static final String OPTIONAL_ITEM_FIELD = "optional";
+
   private final String namespace;
   private final Traits traits;
   private final Discovery discovery;
@@ -85,7 +87,9 @@ public final class ServiceClient {
         .withPrefixed(ITEM_PREFIX, traits.encodeMessage(request));
   }
 
-  /** Makes the call of the item in {@code checkout}. The result is refused if the item is. */
+  /**
+   * Makes the call of the item in {@code checkout}. The result is refused if a required item is.
+   */
   public Document callItem(Document checkout) {
     ServiceClient client = discovery.getClient(checkout.getText("department"));
     Document reply =
@@ -93,7 +97,9 @@ public final class ServiceClient {
             Role.valueOf(checkout.getText("tier")),
             checkout.getText("action"),
             client.getItem(checkout));
-    return (reply.isAccepted() ? Document.EMPTY : Document.refuse("item refused"))
+    return (reply.isAccepted() || checkout.getLong(OPTIONAL_ITEM_FIELD) == 1
+            ? Document.EMPTY
+            : Document.refuse("item refused"))
         .withPrefixed(ITEM_PREFIX, client.traits.encodeMessage(reply));
   }
 

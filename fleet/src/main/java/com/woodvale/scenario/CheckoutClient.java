@@ -2,14 +2,19 @@ package com.woodvale.scenario;
 
 import com.woodvale.gateway.GatewayPaths;
 import com.woodvale.platform.CellLayout;
+import com.woodvale.platform.ServiceClient;
 import com.woodvale.platform.Shop;
 import com.woodvale.util.Document;
 import com.woodvale.util.Payloads;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 
-/** Sends one flow's calls as the items of deep checkouts. Thread-safe. */
-public record CheckoutClient(Shop checkout, Route route) {
+/**
+ * Sends one flow's calls as the items of deep checkouts. Thread-safe.
+ *
+ * @param hasOptionalItems whether a checkout goes on after its item is refused
+ */
+public record CheckoutClient(Shop checkout, Route route, boolean hasOptionalItems) {
   private static final long MAX_ORDER_ID = 1L << 40;
 
   /**
@@ -35,7 +40,8 @@ public record CheckoutClient(Shop checkout, Route route) {
             .with("amount", random.nextInt(500, 20_000))
             .with("peer", route.firstPeer)
             .with("span", route.span)
-            .with("handler", route.handler);
+            .with("handler", route.handler)
+            .with(ServiceClient.OPTIONAL_ITEM_FIELD, hasOptionalItems ? 1 : 0);
     // The catalog describes the first cell, so a sandbox's consumers poll only its queues.
     Document order =
         checkout
@@ -54,7 +60,9 @@ public record CheckoutClient(Shop checkout, Route route) {
                 "submit", shop.services().addItem(order, call.role(), call.operation(), item));
     checkout.gateway().post(GatewayPaths.CLOSE_ACCOUNT, order);
     Document reply = shop.services().getItem(response);
-    if (response.isAccepted() ? response.getLong("visited") != route.span : reply.isAccepted()) {
+    if (response.isAccepted()
+        ? response.getLong("visited") != route.span
+        : reply.isAccepted() || hasOptionalItems) {
       throw new IllegalStateException(
           "a checkout through " + route.span + " services ended with " + response);
     }

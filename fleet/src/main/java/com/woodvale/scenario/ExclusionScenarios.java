@@ -86,9 +86,13 @@ final class ExclusionScenarios {
         puts.defineTwin("replace", serveRename(Profiles::replaceProfile)),
         puts.defineTwin("late-history", serveRename(Profiles::replaceAndLogLater)),
         puts.defineTwin("rewrite", serveRename(Profiles::renameAndCountVersion)),
-        confirmations.defineTwin("check-first", serve(FRONT, "confirm", Orders::markPaid)),
-        confirmations.defineTwin(
-            "idempotent-charge", serve(FRONT, "confirm", Payments::payWithIdempotencyKey)),
+        confirmations
+            .defineTwin("check-first", serve(FRONT, "confirm", Orders::markPaid))
+            .withAcceptedRepeats(),
+        confirmations
+            .defineTwin(
+                "idempotent-charge", serve(FRONT, "confirm", Payments::payWithIdempotencyKey))
+            .withAcceptedRepeats(),
         buyers.defineTwin(
             "precheck", serve(FRONT, "reserve", Inventory::reserveByScriptAfterCheck)),
         buyers.defineTwin("compensate", serve(FRONT, "reserve", Inventory::reserveOrCompensate)));

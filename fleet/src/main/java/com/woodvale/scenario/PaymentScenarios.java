@@ -38,19 +38,27 @@ final class PaymentScenarios {
             "check-first", "compare-and-set", serve(FRONT, "pay", Payments::payIfPending)),
         payment.defineTwin("compare-and-set", serve(FRONT, "pay", Payments::payAfterTransition)),
         payment.defineTwin("claim", serve(FRONT, "pay", Payments::payAfterClaim)),
-        payment.defineTwin("idempotency-key", serve(FRONT, "pay", Payments::payWithIdempotencyKey)),
+        payment
+            .defineTwin("idempotency-key", serve(FRONT, "pay", Payments::payWithIdempotencyKey))
+            .withAcceptedRepeats(),
         payment.defineTwin("refund", serve(FRONT, "pay", Payments::payOrRefund)),
         payment.defineTwin(
             "queued-refund",
             serve(FRONT, "pay", Payments::payOrQueueRefund),
             new Subscriber(1, Payments::refundCharge)),
         payment.defineTwin("gateway-rejects", serve(FRONT, "pay", Payments::payByCapture)),
-        repeatedCreate.defineTwin("check-first", serve(FRONT, "create", Orders::createIfAbsent)),
-        repeatedCancel.defineTwin("check-first", serve(FRONT, "cancel", Orders::markCancelled)),
-        confirmation.defineTwin(
-            "check-first",
-            serve(FRONT, "redirect", Orders::markPaid),
-            serve(BACK, "webhook", Orders::markPaid)),
+        repeatedCreate
+            .defineTwin("check-first", serve(FRONT, "create", Orders::createIfAbsent))
+            .withAcceptedRepeats(),
+        repeatedCancel
+            .defineTwin("check-first", serve(FRONT, "cancel", Orders::markCancelled))
+            .withAcceptedRepeats(),
+        confirmation
+            .defineTwin(
+                "check-first",
+                serve(FRONT, "redirect", Orders::markPaid),
+                serve(BACK, "webhook", Orders::markPaid))
+            .withAcceptedRepeats(),
         transition.defineBug(
             "check-first",
             "compare-and-set",

@@ -74,7 +74,8 @@ public record Scenario(
         List.copyOf(components),
         Variant.Placement.ANY,
         fixName == null ? Expectation.CORRECT : Expectation.HIGH,
-        1);
+        1,
+        /* acceptsRepeats= */ false);
   }
 
   static Component serve(Role role, String operation, Handler handler) {
