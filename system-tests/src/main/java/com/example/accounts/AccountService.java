@@ -25,6 +25,9 @@ public final class AccountService {
   /** If true, SIGTERM lets the requests in progress finish, as an application server does. */
   public static final String GRACEFUL_SHUTDOWN_PROPERTY = "accounts.graceful-shutdown";
 
+  /** A name with this prefix is that of a view counter, and not of a balance. */
+  public static final String VIEW_NAME_PREFIX = "v";
+
   /** Longer than a batch interval, so that one request's events span several batches. */
   private static final long PROCESSING_MILLIS = 400;
 
@@ -54,11 +57,13 @@ public final class AccountService {
 
   /** The name is no word of its own in the key, so Raceproof does not take it for an id. */
   public static String formatKey(String name) {
-    return "account:" + name + "balance";
+    return name.startsWith(VIEW_NAME_PREFIX)
+        ? "views:" + name + "count"
+        : "account:" + name + "balance";
   }
 
   public static String parseName(String key) {
-    return key.replaceAll("^account:|balance$", "");
+    return key.replaceAll("^(account|views):|(balance|count)$", "");
   }
 
   private void shutDownGracefully(ExecutorService executor) {

@@ -9,12 +9,15 @@ import io.raceproof.faulttest.cluster.TestCluster;
 import io.raceproof.faulttest.history.History;
 import io.raceproof.faulttest.history.PlantedSecrets;
 import io.raceproof.faulttest.load.Clients;
+import io.raceproof.faulttest.load.DecisionClient;
 import io.raceproof.faulttest.load.RaceDriver;
+import io.raceproof.faulttest.load.WebhookReceiver;
 import io.raceproof.faulttest.scenario.Churn;
 import io.raceproof.faulttest.scenario.ControllerChanges;
 import io.raceproof.faulttest.scenario.Deployment;
 import io.raceproof.faulttest.scenario.DestroyedCollector;
 import io.raceproof.faulttest.scenario.FaultKind;
+import io.raceproof.faulttest.scenario.OptionalTraffic;
 import io.raceproof.faulttest.scenario.Overload;
 import io.raceproof.faulttest.scenario.Progress;
 import io.raceproof.faulttest.scenario.RandomFaults;
@@ -25,6 +28,7 @@ import io.raceproof.faulttest.scenario.SlowZone;
 import io.raceproof.faulttest.scenario.Upgrade;
 import io.raceproof.faulttest.scenario.WithheldBatches;
 import io.raceproof.faulttest.scenario.ZoneLoss;
+import io.raceproof.faulttest.scenario.ZoneOutages;
 import io.raceproof.protocol.codec.FormatException;
 import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.finding.FindingState;
@@ -68,6 +72,7 @@ public final class FaultTestCommand implements Callable<Integer> {
     CLOCKS,
     CONTROLLERS,
     ZONE_LOSS,
+    ZONE_OUTAGES,
     SLOW_ZONE,
     UPGRADE,
     OFFLINE_UPGRADE
@@ -111,6 +116,17 @@ public final class FaultTestCommand implements Callable<Integer> {
       description =
           "The built checkout or unpacked archive from which the upgrade scenarios start.")
   @Nullable Path oldReleaseDirectory;
+
+  @Option(
+      names = "--depth",
+      paramLabel = "N",
+      description = "Adds checkouts through N services, from 15 to 40, with races. 0 for none.")
+  int depth;
+
+  @Option(
+      names = "--decisions",
+      description = "Adds anomalies, a client that decides them, and a webhook.")
+  boolean withDecisions;
 
   @Option(names = "--collectors", paramLabel = "N", description = "From 3 to 32.")
   int collectorCount = 3;
@@ -214,6 +230,13 @@ public final class FaultTestCommand implements Callable<Integer> {
     if (overlap < 1 || overlap > 3) {
       throw new IllegalArgumentException("--overlap must be from 1 to 3, but is " + overlap);
     }
+    if (depth != 0 && (depth < 15 || depth > 40)) {
+      throw new IllegalArgumentException("--depth must be 0 or from 15 to 40, but is " + depth);
+    }
+    if (!hosts.isEmpty() && (depth != 0 || withDecisions)) {
+      throw new IllegalArgumentException(
+          "--hosts runs no service, so it excludes --depth and --decisions");
+    }
     boolean upgrade =
         scenarioName == ScenarioName.UPGRADE || scenarioName == ScenarioName.OFFLINE_UPGRADE;
     if (upgrade != (oldReleaseDirectory != null)) {
@@ -238,7 +261,7 @@ public final class FaultTestCommand implements Callable<Integer> {
   private History recordLocalCluster(Path directory, List<Violation> scenarioViolations)
       throws IOException {
     Path configurationFile = directory.resolve("raceproof.json");
-    RaceDriver.writeConfiguration(configurationFile);
+    RaceDriver.writeConfiguration(configurationFile, depth, withDecisions);
     try (TestCluster cluster =
         new TestCluster(
             directory,
@@ -251,22 +274,41 @@ public final class FaultTestCommand implements Callable<Integer> {
         throw new IOException("the cluster did not start; see its logs in " + directory);
       }
       try (Clients clients = Clients.connectTo(cluster.getEndpoints(), seed);
-          RaceDriver races = new RaceDriver(directory, clients, getInitialRelease())) {
+          WebhookReceiver unused = new WebhookReceiver(clients.recorder());
+          RaceDriver races = new RaceDriver(directory, clients, getInitialRelease(), depth)) {
         Random random = new Random(Hashing.combineHashes(seed, seed + 1));
         Scenario scenario = createScenario();
         clients.load().setRate(eventsPerSecond);
         if (!scenario.startsSyntheticLoad()) {
-          clients.startTraffic(RaceDriver.INSTANCE_COUNT);
+          clients.startTraffic(races.getAllInstances().size());
         }
         ReportRerunner reports = new ReportRerunner(clients, configurationFile);
-        scenarioViolations.addAll(
-            scenario.runScenario(new Deployment(cluster, clients, races, reports, random)));
+        OptionalTraffic traffic = createOptionalTraffic(cluster.getEndpoints(), clients, races);
+        try (traffic) {
+          traffic.startCheckouts();
+          if (withDecisions && getInitialRelease().hasCommand("decide")) {
+            traffic.startDecisions();
+          }
+          scenarioViolations.addAll(
+              scenario.runScenario(
+                  new Deployment(cluster, clients, races, traffic, reports, random)));
+        }
         awaitSettling(clients);
+        traffic.readFinalDecisions();
         scenarioViolations.addAll(reports.rerunReports(random));
         PlantedSecrets.findLeakingLogs(directory).forEach(clients.recorder()::addLeak);
         return clients.recorder().takeSnapshot();
       }
     }
+  }
+
+  private OptionalTraffic createOptionalTraffic(
+      Endpoints endpoints, Clients clients, RaceDriver races) {
+    if (!withDecisions) {
+      return new OptionalTraffic(races, null);
+    }
+    clients.recorder().expectOwner();
+    return new OptionalTraffic(races, new DecisionClient(endpoints, clients.recorder(), seed));
   }
 
   private History recordRemoteCluster(Credentials credentials) throws IOException {
@@ -293,6 +335,7 @@ public final class FaultTestCommand implements Callable<Integer> {
       case CLOCKS -> new SkewedClocks();
       case CONTROLLERS -> new ControllerChanges(Duration.ofSeconds(seconds));
       case ZONE_LOSS -> new ZoneLoss();
+      case ZONE_OUTAGES -> new ZoneOutages();
       case SLOW_ZONE -> new SlowZone(Duration.ofSeconds(seconds));
       case UPGRADE -> new Upgrade(true);
       case OFFLINE_UPGRADE -> new Upgrade(false);

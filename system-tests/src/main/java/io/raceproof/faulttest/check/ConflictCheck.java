@@ -93,7 +93,9 @@ record ConflictCheck(HistoryIndex index, Consumer<Violation> violations) {
 
   private void checkVerdict(History.Conflict conflict, List<Finding> findings) {
     Set<FindingState> expected =
-        conflict.kind() == History.Conflict.Kind.PROBE ? VERDICTS : Set.of(FindingState.CONFIRMED);
+        conflict.kind() == History.Conflict.Kind.PROBE
+            ? VERDICTS
+            : Set.of(HistoryIndex.getReproducedState(conflict));
     if (findings.stream().noneMatch(finding -> expected.contains(finding.state()))) {
       addViolation(
           Violation.Rule.TIMELY_CONFLICTS_ARE_DECIDED,

@@ -3,7 +3,7 @@ package io.raceproof.faulttest.check;
 import io.raceproof.faulttest.history.ConflictKeys;
 import io.raceproof.faulttest.history.History;
 import io.raceproof.faulttest.history.Micros;
-import io.raceproof.faulttest.load.ServiceInstance;
+import io.raceproof.faulttest.load.ServiceDefinition;
 import io.raceproof.protocol.batch.Gap;
 import io.raceproof.protocol.cluster.ServicePatterns;
 import io.raceproof.protocol.event.KeyPattern;
@@ -41,6 +41,26 @@ public final class HistoryIndex {
    */
   private final long patternOverflowMicros;
 
+  /** The groups of emitters. All services of the checkout count as one service. */
+  private enum Source {
+    SYNTHETIC,
+    ACCOUNTS,
+    CHECKOUT;
+
+    static Source of(History.Conflict conflict) {
+      return conflict.kind() == History.Conflict.Kind.PROBE
+          ? SYNTHETIC
+          : conflict.depth() == 0 ? ACCOUNTS : CHECKOUT;
+    }
+
+    static Source of(EmitterHistory emitter) {
+      String service = emitter.getOrigin().service();
+      return service.equals(ServiceDefinition.ACCOUNTS.name())
+          ? ACCOUNTS
+          : service.startsWith(ServiceDefinition.CHECKOUT_PREFIX) ? CHECKOUT : SYNTHETIC;
+    }
+  }
+
   /** One access of a conflict, and its batch. */
   record SentAccess(long startMicros, History.SentBatch batch) {
     boolean isLate() {
@@ -64,7 +84,7 @@ public final class HistoryIndex {
     }
     patternOverflowMicros =
         history.conflicts().stream()
-            .filter(conflict -> conflict.kind() != History.Conflict.Kind.PROBE)
+            .filter(conflict -> Source.of(conflict) == Source.ACCOUNTS)
             .collect(
                 Collectors.toMap(History.Conflict::key, History.Conflict::startMicros, Math::min))
             .values()
@@ -126,7 +146,8 @@ public final class HistoryIndex {
         .filter(
             emitter ->
                 isOfService(emitter, conflict)
-                    || (isReal(emitter) && patternOverflowMicros < judgedMicros))
+                    || (Source.of(emitter) == Source.ACCOUNTS
+                        && patternOverflowMicros < judgedMicros))
         .allMatch(
             emitter ->
                 streamGaps(emitter, fromMicros, throughMicros).findAny().isEmpty()
@@ -197,7 +218,7 @@ public final class HistoryIndex {
 
   /** Whether no emitter sampled out or dropped an access of {@code conflict}. */
   boolean wasSentWhole(History.Conflict conflict) {
-    return listAccesses(conflict).size() >= History.Conflict.ACCESS_COUNT;
+    return listAccesses(conflict).size() >= conflict.getExpectedAccessCount();
   }
 
   /** Whether an access of {@code conflict} never reached a collector, or reached it late. */
@@ -227,13 +248,20 @@ public final class HistoryIndex {
         .toList();
   }
 
-  /** Returns the time from the conflict's end until the API showed its report. */
+  /**
+   * Returns the time from the conflict's end until the API showed its report or, for a view
+   * counter, its anomaly.
+   */
   public Optional<Duration> findReportTime(History.Conflict conflict) {
     return listObservations(conflict).stream()
-        .filter(observation -> observation.finding().state() == FindingState.CONFIRMED)
+        .filter(observation -> observation.finding().state() == getReproducedState(conflict))
         .findFirst()
         .map(
             observation -> Duration.ofMillis((observation.micros() - conflict.endMicros()) / 1000));
+  }
+
+  static FindingState getReproducedState(History.Conflict conflict) {
+    return ConflictKeys.isViewKey(conflict.key()) ? FindingState.ANOMALY : FindingState.CONFIRMED;
   }
 
   static String describeBatch(History.SentBatch batch) {
@@ -270,10 +298,6 @@ public final class HistoryIndex {
   }
 
   private static boolean isOfService(EmitterHistory emitter, History.Conflict conflict) {
-    return isReal(emitter) == (conflict.kind() != History.Conflict.Kind.PROBE);
-  }
-
-  private static boolean isReal(EmitterHistory emitter) {
-    return emitter.getOrigin().service().equals(ServiceInstance.SERVICE);
+    return Source.of(emitter) == Source.of(conflict);
   }
 }

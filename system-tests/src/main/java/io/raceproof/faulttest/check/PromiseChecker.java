@@ -3,26 +3,25 @@ package io.raceproof.faulttest.check;
 import io.raceproof.faulttest.cluster.ManagedProcess;
 import io.raceproof.faulttest.history.History;
 import io.raceproof.faulttest.history.Micros;
-import io.raceproof.protocol.finding.Finding;
-import io.raceproof.protocol.finding.FindingState;
+import io.raceproof.faulttest.history.OwnerHistory;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 
 /** Checks a history against every promise of docs/guarantees.md. A pure function. */
 public final class PromiseChecker {
-  private static final int REPRODUCED_EXIT_STATUS = 1;
-
   private PromiseChecker() {}
 
   public static List<Violation> findViolations(History history) {
     List<Violation> violations = new ArrayList<>();
     HistoryIndex index = new HistoryIndex(history);
     checkAvailability(index, violations::add);
-    checkReports(history, violations::add);
+    new ReportCheck(history, violations::add).checkReports();
+    OwnerHistory owner = history.owner();
+    if (owner != null) {
+      new DecisionCheck(index, owner, violations::add).checkDecisions();
+    }
     new ConflictCheck(index, violations::add).checkConflicts();
     LedgerCheck ledger = new LedgerCheck(index, violations::add);
     ledger.checkSamples();
@@ -108,56 +107,5 @@ public final class PromiseChecker {
                 lifetime.instanceId().equals(request.instanceId())
                     && lifetime.readyMicros() <= request.startMicros()
                     && request.endMicros() < lifetime.signalMicros());
-  }
-
-  private static void checkReports(History history, Consumer<Violation> violations) {
-    Set<String> racyKeys =
-        history.conflicts().stream()
-            .filter(
-                conflict ->
-                    conflict.kind() == History.Conflict.Kind.HARMFUL
-                        || conflict.kind() == History.Conflict.Kind.RACY)
-            .map(History.Conflict::key)
-            .collect(Collectors.toSet());
-    Set<String> finalIds =
-        history.finalFindings().stream()
-            .filter(finding -> finding.state() == FindingState.CONFIRMED)
-            .map(Finding::id)
-            .collect(Collectors.toSet());
-    for (History.Observation withdrawn : history.withdrawnReports()) {
-      violations.accept(
-          Violation.Rule.REPORTS_PERSIST.createViolation(
-              withdrawn.finding().id()
-                  + " was no longer confirmed at "
-                  + Micros.formatTime(withdrawn.micros())));
-    }
-    for (History.Observation observation : history.observations()) {
-      Finding finding = observation.finding();
-      if (finding.state() != FindingState.CONFIRMED) {
-        continue;
-      }
-      if (finding.resources().isEmpty() || !racyKeys.containsAll(finding.resources())) {
-        violations.accept(
-            Violation.Rule.ONLY_PROVEN_RACES_ARE_REPORTED.createViolation(
-                finding.id() + " reports " + finding.resources() + ": " + finding.summary()));
-      }
-      if (!finalIds.contains(finding.id())) {
-        violations.accept(
-            Violation.Rule.REPORTS_PERSIST.createViolation(
-                finding.id()
-                    + " was confirmed at "
-                    + Micros.formatTime(observation.micros())
-                    + ", and is not at the end"));
-      }
-    }
-    history.reruns().stream()
-        .filter(
-            rerun ->
-                rerun.exitStatus() != REPRODUCED_EXIT_STATUS
-                    || rerun.scheduleLength() == 0
-                    || rerun.mismatchCount() > 0)
-        .forEach(
-            rerun ->
-                violations.accept(Violation.Rule.REPORTS_RERUN.createViolation(rerun.toString())));
   }
 }

@@ -1,11 +1,14 @@
 package io.raceproof.faulttest.check;
 
+import io.raceproof.faulttest.history.ConflictKeys;
 import io.raceproof.faulttest.history.History;
+import io.raceproof.faulttest.history.OwnerHistory;
 import io.raceproof.protocol.json.Json;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -15,6 +18,9 @@ import java.util.stream.Collectors;
  * @param acknowledged the events that collectors acknowledged
  * @param timelyConflicts the conflicts that had to be decided
  * @param incompleteConflicts the conflicts that had to stay undecided
+ * @param reports the races with a report, including those in checkouts
+ * @param deepRaces the lost updates in checkouts
+ * @param decisionReads one for each outcome in each response
  */
 public record Summary(
     int faults,
@@ -28,14 +34,36 @@ public record Summary(
     long copyChecks,
     double maxReportSeconds,
     double maxRequestSeconds,
+    long deepRaces,
+    long timelyDeepRaces,
+    long deepReports,
+    double maxDeepReportSeconds,
+    long anomalies,
+    long decisionWrites,
+    long acknowledgedDecisions,
+    long decisionReads,
+    long posts,
     List<Violation> violations) {
   private static final int PRINTED_VIOLATIONS_PER_RULE = 5;
 
   public static Summary summarizeHistory(History history, List<Violation> violations) {
     HistoryIndex index = new HistoryIndex(history);
     List<History.Conflict> conflicts = history.conflicts();
+    Map<Boolean, List<History.Conflict>> byViewKey =
+        conflicts.stream()
+            .collect(Collectors.partitioningBy(conflict -> ConflictKeys.isViewKey(conflict.key())));
     List<Duration> reportTimes =
-        conflicts.stream().flatMap(conflict -> index.findReportTime(conflict).stream()).toList();
+        listReportTimes(index, Objects.requireNonNull(byViewKey.get(false)));
+    List<History.Conflict> deepRaces =
+        conflicts.stream()
+            .filter(
+                conflict ->
+                    conflict.depth() > 0 && conflict.kind() == History.Conflict.Kind.HARMFUL)
+            .toList();
+    List<Duration> deepReportTimes = listReportTimes(index, deepRaces);
+    OwnerHistory owner =
+        Objects.requireNonNullElse(
+            history.owner(), new OwnerHistory(List.of(), List.of(), List.of()));
     return new Summary(
         history.faults().size(),
         history.faults().stream()
@@ -53,13 +81,31 @@ public record Summary(
         reportTimes.size(),
         history.reruns().size(),
         history.copyCounts().size(),
-        reportTimes.stream().mapToLong(Duration::toMillis).max().orElse(0) / 1e3,
+        findMaxSeconds(reportTimes),
         history.requests().stream()
                 .mapToLong(request -> (request.endMicros() - request.startMicros()) / 1000)
                 .max()
                 .orElse(0)
             / 1e3,
+        deepRaces.size(),
+        deepRaces.stream().filter(index::isTimely).count(),
+        deepReportTimes.size(),
+        findMaxSeconds(deepReportTimes),
+        listReportTimes(index, Objects.requireNonNull(byViewKey.get(true))).size(),
+        owner.writes().size(),
+        owner.writes().stream().filter(OwnerHistory.Write::acknowledged).count(),
+        owner.reads().size(),
+        owner.posts().size(),
         violations);
+  }
+
+  private static List<Duration> listReportTimes(
+      HistoryIndex index, List<History.Conflict> conflicts) {
+    return conflicts.stream().flatMap(conflict -> index.findReportTime(conflict).stream()).toList();
+  }
+
+  private static double findMaxSeconds(List<Duration> times) {
+    return times.stream().mapToLong(Duration::toMillis).max().orElse(0) / 1e3;
   }
 
   public String formatText() {
@@ -86,6 +132,11 @@ public record Summary(
                     + " s, "
                     + reruns
                     + " rerun",
+                "races in checkouts: %d, of which %d timely and %d reported, the slowest after %s s"
+                    .formatted(deepRaces, timelyDeepRaces, deepReports, maxDeepReportSeconds),
+                "anomalies: %d, with %d of %d decisions acknowledged and %d reads; webhook posts: %d"
+                    .formatted(
+                        anomalies, acknowledgedDecisions, decisionWrites, decisionReads, posts),
                 "slowest request: " + maxRequestSeconds + " s",
                 "violations: " + violations.size()));
     violations.stream()

@@ -14,6 +14,12 @@ public record Release(Path root) {
     return root.resolve("bin/raceproof");
   }
 
+  public boolean hasCommand(String name) throws IOException {
+    return Commands.runProgram(getScript(), "--help")
+        .lines()
+        .anyMatch(line -> line.strip().startsWith(name + " "));
+  }
+
   public String findAgentJar() throws IOException {
     return Commands.runProgram(getScript(), "agent-path");
   }

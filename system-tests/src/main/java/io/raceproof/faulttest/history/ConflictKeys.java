@@ -1,6 +1,7 @@
 package io.raceproof.faulttest.history;
 
 import com.example.accounts.AccountService;
+import com.example.checkout.CheckoutService;
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.finding.Finding;
@@ -21,7 +22,8 @@ public final class ConflictKeys {
   /** The path of a conflict's third request. */
   public static final String READ_PATH = "/read/";
 
-  private static final Pattern KEY = Pattern.compile("probe:\\d+|account:[a-z]+");
+  private static final Pattern KEY = Pattern.compile("probe:\\d+|(account|views):[a-z]+");
+  private static final Pattern NAME_IN_ENDPOINT = Pattern.compile("/([g-p]+)/");
 
   private ConflictKeys() {}
 
@@ -33,11 +35,38 @@ public final class ConflictKeys {
    * The name has only non-hexadecimal letters, so each key is its own key pattern and root cause.
    */
   public static String formatAccountKey(int index) {
-    return AccountService.formatKey(
-        Integer.toString(index)
-            .chars()
-            .mapToObj(digit -> Character.toString(digit - '0' + 'g'))
-            .collect(Collectors.joining()));
+    return AccountService.formatKey(formatName(index));
+  }
+
+  /** Names a view counter. No proof covers its lost update, which is therefore an anomaly. */
+  public static String formatViewKey(int index) {
+    return AccountService.formatKey(AccountService.VIEW_NAME_PREFIX + formatName(index));
+  }
+
+  public static boolean isViewKey(String key) {
+    return key.startsWith("views:");
+  }
+
+  public static boolean isOnViewKeys(Finding finding) {
+    return !finding.resources().isEmpty()
+        && finding.resources().stream().allMatch(ConflictKeys::isViewKey);
+  }
+
+  /**
+   * Streams a conflict's key for each access of {@code event} that its verdict needs. In a checkout
+   * that includes each service's request counter, which stands for its part of the trace.
+   */
+  static Stream<String> streamKeys(Event event) {
+    boolean countsCheckout =
+        event.accesses().stream()
+            .anyMatch(access -> access.resource().key().startsWith(CheckoutService.COUNTER_PREFIX));
+    return countsCheckout
+        ? NAME_IN_ENDPOINT
+            .matcher(event.site().endpoint())
+            .results()
+            .limit(1)
+            .map(match -> AccountService.formatKey(match.group(1)))
+        : streamAccesses(event).map(access -> access.resource().key());
   }
 
   /** Streams the accesses of {@code event} that are part of a conflict. */
@@ -61,5 +90,12 @@ public final class ConflictKeys {
         .results()
         .map(MatchResult::group)
         .findFirst();
+  }
+
+  private static String formatName(int index) {
+    return Integer.toString(index)
+        .chars()
+        .mapToObj(digit -> Character.toString(digit - '0' + 'g'))
+        .collect(Collectors.joining());
   }
 }

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that the clients of one test sent and got back: the whole input of the checks. Times are
@@ -23,6 +24,7 @@ import java.util.stream.Collectors;
  * @param finalFindings the findings after all faults were undone and the cluster had settled
  * @param withdrawnReports the reports that one answer of the API had and the next did not
  * @param leaks the batches and files that hold one of the {@link PlantedSecrets}
+ * @param owner null for a test without decisions and a webhook
  */
 public record History(
     List<Fault> faults,
@@ -38,7 +40,8 @@ public record History(
     List<Lifetime> lifetimes,
     List<String> leaks,
     List<Observation> withdrawnReports,
-    List<RosterError> rosterErrors) {
+    List<RosterError> rosterErrors,
+    @Nullable OwnerHistory owner) {
 
   /** One injected fault. {@code recovered} is whether all nodes became ready again. */
   public record Fault(
@@ -148,6 +151,7 @@ public record History(
    *
    * @param deadline how soon the conflict must be decided
    * @param interrupted whether one of its requests failed, so that its accesses are unknown
+   * @param depth the number of services in each request's checkout, or 0 without a checkout
    */
   public record Conflict(
       Kind kind,
@@ -155,9 +159,15 @@ public record History(
       long startMicros,
       long endMicros,
       Duration deadline,
-      boolean interrupted) {
+      boolean interrupted,
+      int depth) {
     /** Two reads, two writes, and a third request's read between them. */
     public static final int ACCESS_COUNT = 5;
+
+    /** Includes one access for each service of each checkout. */
+    public int getExpectedAccessCount() {
+      return ACCESS_COUNT + 2 * depth;
+    }
 
     /** What the cluster must conclude. */
     public enum Kind {
@@ -175,7 +185,12 @@ public record History(
     }
   }
 
-  /** One request to a real service. {@code status} is 0 if no response came. */
+  /**
+   * One request to a real service.
+   *
+   * @param instanceId the instance that got it or, in a failed checkout, that gave no response
+   * @param status 0 if no response came
+   */
   public record Request(
       String instanceId, String path, long startMicros, long endMicros, int status) {}
 

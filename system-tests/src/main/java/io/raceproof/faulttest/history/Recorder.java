@@ -43,6 +43,10 @@ public final class Recorder {
   private final Map<Long, Set<Event>> realEventsByTrace = new HashMap<>();
   private final Deque<Acknowledgement> recentAcknowledgements = new ArrayDeque<>();
   private Map<String, Finding> latestFindings = Map.of();
+  private final List<OwnerHistory.Write> decisionWrites = new ArrayList<>();
+  private final List<OwnerHistory.Read> decisionReads = new ArrayList<>();
+  private final List<OwnerHistory.Post> posts = new ArrayList<>();
+  private boolean ownerExpected;
 
   /** A batch, and the host of the collector that acknowledged it. */
   public record Acknowledgement(History.SentBatch batch, Bytes content, String collectorHost) {}
@@ -59,11 +63,8 @@ public final class Recorder {
         events.stream()
             .flatMap(
                 event ->
-                    ConflictKeys.streamAccesses(event)
-                        .map(
-                            access ->
-                                new History.KeyAccess(
-                                    access.resource().key(), event.position().startMicros())))
+                    ConflictKeys.streamKeys(event)
+                        .map(key -> new History.KeyAccess(key, event.position().startMicros())))
             .toList();
     History.SentBatch sent =
         new History.SentBatch(
@@ -154,6 +155,27 @@ public final class Recorder {
     latestFindings = current;
   }
 
+  public synchronized List<Finding> listLatestFindings() {
+    return List.copyOf(latestFindings.values());
+  }
+
+  /** Adds an {@link OwnerHistory} to the history, so that each report requires a post. */
+  public synchronized void expectOwner() {
+    ownerExpected = true;
+  }
+
+  public synchronized void addDecisionWrite(OwnerHistory.Write write) {
+    decisionWrites.add(write);
+  }
+
+  public synchronized void addDecisionRead(OwnerHistory.Read read) {
+    decisionReads.add(read);
+  }
+
+  public synchronized void addPost(OwnerHistory.Post post) {
+    posts.add(post);
+  }
+
   public synchronized void addRosterError(History.RosterError error) {
     rosterErrors.add(error);
   }
@@ -215,14 +237,18 @@ public final class Recorder {
         List.copyOf(conflicts),
         List.copyOf(requests),
         List.copyOf(observations),
-        List.copyOf(latestFindings.values()),
+        listLatestFindings(),
         List.copyOf(statusSamples),
         List.copyOf(copyCounts),
         List.copyOf(reruns),
         List.copyOf(lifetimes),
         List.copyOf(leaks),
         List.copyOf(withdrawnReports),
-        List.copyOf(rosterErrors));
+        List.copyOf(rosterErrors),
+        ownerExpected
+            ? new OwnerHistory(
+                List.copyOf(decisionWrites), List.copyOf(decisionReads), List.copyOf(posts))
+            : null);
   }
 
   private static Stream<History.SecondCount> streamCounts(Map<Long, Long> countsBySecond) {

@@ -1,15 +1,12 @@
 package io.raceproof.faulttest.load;
 
 import com.example.accounts.AccountService;
-import io.raceproof.faulttest.cluster.Commands;
 import io.raceproof.faulttest.cluster.ManagedProcess;
 import io.raceproof.faulttest.history.ConflictKeys;
 import io.raceproof.faulttest.history.History;
 import io.raceproof.faulttest.history.PlantedSecrets;
 import io.raceproof.faulttest.history.Recorder;
-import io.raceproof.protocol.io.JdkTools;
 import io.raceproof.server.rpc.Polling;
-import java.io.File;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -19,27 +16,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 
 /**
- * One instance of the {@link AccountService} under the real agent. It records each process's {@link
+ * One instance of a real service under the real agent. It records each process's {@link
  * History.Lifetime}. Any thread may send requests; all else is confined to the thread that injects
  * faults.
  */
 public final class ServiceInstance extends ManagedProcess {
-  public static final String SERVICE = "accounts";
-
-  /** The test has its own network namespace, so fixed ports are free. */
-  static final int FIRST_PORT = 8080;
-
-  static final int REDIS_PORT = 6379;
-
-  /** The jars of the service, of Jedis and of its dependencies. */
-  private static final Pattern SERVICE_JAR =
-      Pattern.compile(
-          "(system-tests|redis\\.clients|commons-pool2|gson|org\\.json|slf4j-api|slf4j-simple)[^/]*$");
-
+  private final ServiceDefinition definition;
   private final int port;
   private final Recorder recorder;
   private final HttpClient client =
@@ -48,14 +32,15 @@ public final class ServiceInstance extends ManagedProcess {
   private List<String> collectorAddresses = List.of();
   private volatile boolean available;
 
-  ServiceInstance(int index, Path directory, Recorder recorder) {
-    super(formatId(index), directory);
+  ServiceInstance(ServiceDefinition definition, int index, Path directory, Recorder recorder) {
+    super(definition.formatInstanceId(index), directory);
+    this.definition = definition;
     this.recorder = recorder;
-    port = FIRST_PORT + index;
+    port = definition.firstPort() + index;
   }
 
-  public static String formatId(int index) {
-    return SERVICE + "-" + index;
+  public String getService() {
+    return definition.name();
   }
 
   /** Takes effect at the next start. */
@@ -124,32 +109,17 @@ public final class ServiceInstance extends ManagedProcess {
   @Override
   protected ProcessBuilder prepareProcess() {
     recorder.addLifetime(History.Lifetime.startNow(getId()));
-    return buildService(
+    return definition.buildProcess(
         port,
         List.of(
             "-javaagent:" + agentJar,
-            "-D" + AccountService.GRACEFUL_SHUTDOWN_PROPERTY + "=" + (port != FIRST_PORT),
-            "-Draceproof.service=" + SERVICE,
+            "-D"
+                + AccountService.GRACEFUL_SHUTDOWN_PROPERTY
+                + "="
+                + (port != definition.firstPort()),
+            "-Draceproof.service=" + definition.name(),
             "-Draceproof.instance=" + getId(),
             "-Draceproof.collectors=" + String.join(",", collectorAddresses)));
-  }
-
-  static ProcessBuilder buildService(int port, List<String> jvmOptions) {
-    return Commands.buildProcess(
-        JdkTools.getPath("java"),
-        "-Xmx128m",
-        "-XX:-UsePerfData",
-        "-XX:+UseSerialGC",
-        "-XX:TieredStopAtLevel=1",
-        jvmOptions,
-        "-cp",
-        Pattern.compile(File.pathSeparator)
-            .splitAsStream(System.getProperty("java.class.path"))
-            .filter(SERVICE_JAR.asPredicate())
-            .collect(Collectors.joining(File.pathSeparator)),
-        AccountService.class.getName(),
-        port,
-        REDIS_PORT);
   }
 
   private void markSignalled() {

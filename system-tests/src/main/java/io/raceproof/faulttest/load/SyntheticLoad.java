@@ -115,7 +115,8 @@ public final class SyntheticLoad implements AutoCloseable {
               startMicros,
               previousMicros,
               RaceDriver.PROMISED_REPORT_TIME,
-              false));
+              false,
+              0));
     }
   }
 

@@ -15,7 +15,12 @@ import java.util.Random;
 
 /** The running parts of one test on this machine. */
 public record Deployment(
-    TestCluster cluster, Clients clients, RaceDriver races, ReportRerunner reports, Random random) {
+    TestCluster cluster,
+    Clients clients,
+    RaceDriver races,
+    OptionalTraffic traffic,
+    ReportRerunner reports,
+    Random random) {
   /** Plants a race and waits for its report, so that a fault meets a cluster that has started. */
   void awaitFirstReport() throws IOException {
     Duration timeout = RaceDriver.PROMISED_REPORT_TIME;

@@ -53,7 +53,7 @@ final class FaultInjector {
   FaultInjector(Deployment deployment) {
     cluster = deployment.cluster();
     clients = deployment.clients();
-    instances = deployment.races().getInstances();
+    instances = deployment.races().getAllInstances();
     random = deployment.random();
     degradations = new Degradations(cluster.getNetwork(), random);
     copies = new CopyCounter(clients.recorder());

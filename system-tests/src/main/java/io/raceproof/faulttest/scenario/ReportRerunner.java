@@ -6,6 +6,7 @@ import io.raceproof.faulttest.cluster.Release;
 import io.raceproof.faulttest.history.History;
 import io.raceproof.faulttest.history.PlantedSecrets;
 import io.raceproof.faulttest.load.Clients;
+import io.raceproof.faulttest.load.ServiceDefinition;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.codec.FormatException;
 import io.raceproof.protocol.event.Event;
@@ -37,6 +38,7 @@ import java.util.stream.Collectors;
  */
 public final class ReportRerunner {
   private static final int MAX_RERUN_COUNT = 5;
+  private static final int MAX_CHECKOUT_RERUN_COUNT = 2;
 
   private final Clients clients;
   private final Path configurationFile;
@@ -48,24 +50,31 @@ public final class ReportRerunner {
   }
 
   /**
-   * Opens the bundle of every report, and reruns the saved bundles and a random sample. Returns a
-   * violation for the first bundle that does not open.
+   * Opens the bundle of every report, and reruns the saved bundles and a random sample of the
+   * checkout's reports and of the others. Returns a violation for the first bundle that does not
+   * open.
    */
   public List<Violation> rerunReports(Random random) throws IOException {
-    List<Path> files = new ArrayList<>();
+    List<Path> accountFiles = new ArrayList<>();
+    List<Path> checkoutFiles = new ArrayList<>();
     for (Finding report : listReports()) {
+      boolean inCheckout =
+          report.services().stream()
+              .anyMatch(name -> name.startsWith(ServiceDefinition.CHECKOUT_PREFIX));
       try {
-        files.add(exportBundle(report, ""));
+        (inCheckout ? checkoutFiles : accountFiles).add(exportBundle(report, ""));
       } catch (IOException | FormatException e) {
         return List.of(
             Violation.Rule.REPORTS_RERUN.createViolation(
                 "cannot open the bundle of " + report.id() + ": " + e));
       }
     }
-    Collections.shuffle(files, random);
-    files.addAll(0, savedBundles);
-    for (Path file :
-        files.subList(0, Math.min(savedBundles.size() + MAX_RERUN_COUNT, files.size()))) {
+    Collections.shuffle(accountFiles, random);
+    Collections.shuffle(checkoutFiles, random);
+    List<Path> files = new ArrayList<>(savedBundles);
+    accountFiles.stream().limit(MAX_RERUN_COUNT).forEach(files::add);
+    checkoutFiles.stream().limit(MAX_CHECKOUT_RERUN_COUNT).forEach(files::add);
+    for (Path file : files) {
       Bundle bundle = BundleFile.readBundle(file);
       ProcessBuilder command =
           Commands.buildProcess(

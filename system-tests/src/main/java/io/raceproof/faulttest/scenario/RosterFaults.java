@@ -31,7 +31,7 @@ record RosterFaults(TestCluster cluster, Clients clients, List<String> instanceI
     Pattern alert =
         Pattern.compile(
             "of "
-                + ServiceInstance.SERVICE
+                + instance.getService()
                 + " on "
                 + instance.getId()
                 + " is silent.*`raceproof (.+)`");

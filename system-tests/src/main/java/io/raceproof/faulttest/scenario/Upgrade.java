@@ -42,7 +42,8 @@ public record Upgrade(boolean rolling) implements Scenario {
       boolean recovered = upgradeNodes(deployment.cluster());
       deployment.recordFault("upgrade", "all nodes", startMicros, recovered);
       if (recovered) {
-        deployment.clients().startTraffic(RaceDriver.INSTANCE_COUNT);
+        deployment.clients().startTraffic(races.getAllInstances().size());
+        deployment.traffic().startDecisions();
         Polling.sleepMillis(PHASE_MILLIS);
         upgradeAgents(races);
         Polling.sleepMillis(PHASE_MILLIS);
@@ -79,12 +80,14 @@ public record Upgrade(boolean rolling) implements Scenario {
 
   private static void upgradeAgents(RaceDriver races) throws IOException {
     String agentJar = Release.getCurrent().findAgentJar();
-    for (ServiceInstance instance : races.getInstances()) {
+    for (ServiceInstance instance : races.getAllInstances()) {
       instance.terminateProcess();
       instance.setAgentJar(agentJar);
       instance.startAndAwait();
       Progress.printLine("upgraded " + instance.getId());
-      Polling.sleepMillis(BACKLOG_MILLIS);
+      if (races.getInstances().contains(instance)) {
+        Polling.sleepMillis(BACKLOG_MILLIS);
+      }
     }
   }
 }

@@ -6,7 +6,7 @@ import io.raceproof.faulttest.history.History;
 import io.raceproof.faulttest.history.Micros;
 import io.raceproof.faulttest.load.EmitterFaults;
 import io.raceproof.faulttest.load.RaceDriver;
-import io.raceproof.faulttest.load.ServiceInstance;
+import io.raceproof.faulttest.load.ServiceDefinition;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.server.rpc.Polling;
@@ -31,7 +31,10 @@ public final class WithheldBatches implements Scenario {
   /** The batch with one instance's read or write. */
   private record Target(int instance, boolean write) {
     boolean matches(Event event, String key) {
-      return event.origin().instanceId().equals(ServiceInstance.formatId(instance))
+      return event
+              .origin()
+              .instanceId()
+              .equals(ServiceDefinition.ACCOUNTS.formatInstanceId(instance))
           && ConflictKeys.streamAccesses(event)
               .anyMatch(
                   access ->
@@ -67,7 +70,7 @@ public final class WithheldBatches implements Scenario {
         .faults()
         .withholdBatch(events -> events.stream().anyMatch(event -> target.matches(event, key)));
     String detail =
-        ServiceInstance.formatId(target.instance)
+        ServiceDefinition.ACCOUNTS.formatInstanceId(target.instance)
             + (target.write ? " writing " : " reading ")
             + key;
     Progress.printLine("withholding the batch of " + detail);

@@ -2,9 +2,13 @@ package io.raceproof.faulttest.scenario;
 
 import io.raceproof.faulttest.cluster.NodeProcess;
 import io.raceproof.faulttest.cluster.TestCluster;
+import io.raceproof.faulttest.cluster.VirtualNetwork;
+import io.raceproof.faulttest.load.Clients;
 import io.raceproof.faulttest.load.ServiceInstance;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -36,6 +40,33 @@ record Zone(
       }
     }
     throw new IOException("no zone has the leader '" + leaderId + "'");
+  }
+
+  /** Lets the zone's nodes and the emitters of {@code insideInstanceIds} reach only each other. */
+  void cutOff(Deployment deployment, List<String> insideInstanceIds) throws IOException {
+    VirtualNetwork network = deployment.cluster().getNetwork();
+    Clients clients = deployment.clients();
+    for (NodeProcess outside : selectOutside(deployment.cluster().listNodes())) {
+      for (String host : listHosts()) {
+        network.dropPackets(host, outside.getAddress());
+        network.dropPackets(outside.getAddress(), host);
+      }
+    }
+    clients
+        .faults()
+        .isolateGroup(
+            Stream.concat(listHosts().stream(), insideInstanceIds.stream())
+                .collect(Collectors.toSet()));
+    for (NodeProcess outside : selectOutside(deployment.cluster().getCollectors())) {
+      for (String instanceId : insideInstanceIds) {
+        network.dropClientPackets(clients.proxy().getProbePort(instanceId), outside.getAddress());
+      }
+    }
+  }
+
+  void reconnect(Deployment deployment) throws IOException {
+    deployment.cluster().getNetwork().healPartitions();
+    deployment.clients().faults().isolateGroup(Set.of());
   }
 
   List<String> listHosts() {

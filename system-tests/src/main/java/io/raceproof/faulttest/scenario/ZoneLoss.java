@@ -4,9 +4,7 @@ import io.raceproof.faulttest.check.HistoryIndex;
 import io.raceproof.faulttest.check.Violation;
 import io.raceproof.faulttest.cluster.Commands;
 import io.raceproof.faulttest.cluster.MockKubernetes;
-import io.raceproof.faulttest.cluster.NodeProcess;
 import io.raceproof.faulttest.cluster.TestCluster;
-import io.raceproof.faulttest.cluster.VirtualNetwork;
 import io.raceproof.faulttest.history.History;
 import io.raceproof.faulttest.history.Micros;
 import io.raceproof.faulttest.history.Recorder;
@@ -18,7 +16,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -47,7 +44,7 @@ public final class ZoneLoss implements Scenario {
     TestCluster cluster = deployment.cluster();
     List<String> instanceIds =
         Stream.concat(
-                deployment.races().getInstances().stream().map(ServiceInstance::getId),
+                deployment.races().getAllInstances().stream().map(ServiceInstance::getId),
                 deployment.clients().load().getInstanceIds().stream())
             .toList();
     Zone zone = Zone.findLeaderZone(deployment);
@@ -87,7 +84,9 @@ public final class ZoneLoss implements Scenario {
     TestCluster cluster = deployment.cluster();
     Clients clients = deployment.clients();
     long startMicros = Micros.readClock();
-    cutOffZone(deployment, zone);
+    zone.service().markUnavailable();
+    zone.cutOff(deployment, zone.instanceIds());
+    Progress.printLine("cut off " + zone.name() + " with " + zone.instanceIds());
     List<Recorder.Acknowledgement> acknowledgements =
         clients.recorder().listRecentAcknowledgements();
     try (BackgroundLoop unused = BackgroundLoop.plantConflicts(deployment.races())) {
@@ -101,8 +100,7 @@ public final class ZoneLoss implements Scenario {
     Progress.printLine("the orchestrator gives up the machines of " + zone.name());
     List<Violation> violations = checkReports(deployment, evidenceMicros);
 
-    cluster.getNetwork().healPartitions();
-    clients.faults().isolateGroup(Set.of());
+    zone.reconnect(deployment);
     kubernetes.setLostInstances(Set.of());
     Progress.printLine(zone.name() + " returns");
     boolean live = roster.awaitLiveEmitters(zone.instanceIds());
@@ -118,29 +116,6 @@ public final class ZoneLoss implements Scenario {
       Polling.sleepMillis(10_000);
     }
     return violations;
-  }
-
-  private static void cutOffZone(Deployment deployment, Zone zone) throws IOException {
-    VirtualNetwork network = deployment.cluster().getNetwork();
-    Clients clients = deployment.clients();
-    zone.service().markUnavailable();
-    for (NodeProcess outside : zone.selectOutside(deployment.cluster().listNodes())) {
-      for (String host : zone.listHosts()) {
-        network.dropPackets(host, outside.getAddress());
-        network.dropPackets(outside.getAddress(), host);
-      }
-    }
-    clients
-        .faults()
-        .isolateGroup(
-            Stream.concat(zone.listHosts().stream(), zone.instanceIds().stream())
-                .collect(Collectors.toSet()));
-    for (NodeProcess outside : zone.selectOutside(deployment.cluster().getCollectors())) {
-      for (String instanceId : zone.instanceIds()) {
-        network.dropClientPackets(clients.proxy().getProbePort(instanceId), outside.getAddress());
-      }
-    }
-    Progress.printLine("cut off " + zone.name() + " with " + zone.instanceIds());
   }
 
   private static List<Violation> checkReports(Deployment deployment, long evidenceMicros)

@@ -6,6 +6,7 @@ import io.raceproof.faulttest.check.Violation.Rule;
 import io.raceproof.faulttest.history.ConflictKeys;
 import io.raceproof.faulttest.history.History;
 import io.raceproof.faulttest.history.Micros;
+import io.raceproof.faulttest.history.OwnerHistory;
 import io.raceproof.faulttest.history.Recorder;
 import io.raceproof.protocol.batch.BatchHeader;
 import io.raceproof.protocol.batch.BatchId;
@@ -13,8 +14,11 @@ import io.raceproof.protocol.batch.EmitterLedger;
 import io.raceproof.protocol.batch.Seal;
 import io.raceproof.protocol.cluster.CollectorStatus;
 import io.raceproof.protocol.event.Origin;
+import io.raceproof.protocol.finding.Decision;
 import io.raceproof.protocol.finding.Finding;
 import io.raceproof.protocol.finding.FindingState;
+import io.raceproof.protocol.finding.OutcomeDecision;
+import io.raceproof.protocol.finding.OutcomeKey;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.protocol.status.EmitterStatus;
 import io.raceproof.protocol.status.EventCounts;
@@ -24,19 +28,28 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** Starts from the history of one correctly reported race, and breaks one promise at a time. */
 class PromiseCheckerTest {
-  private static final String KEY = ConflictKeys.formatAccountKey(0);
-  private static final Origin ORIGIN = new Origin(7, "accounts", "accounts-0", "build");
+  private static final OutcomeKey OUTCOME = new OutcomeKey("lost_write", "views:*", "", List.of());
+  private static final String INSTANCE_ID = "instance-0";
   private static final BatchId BATCH_ID = new BatchId(7, 0);
   private static final long RACE_SECOND = 1000;
 
   private final List<History.Observation> observations = new ArrayList<>();
   private final List<History.Observation> withdrawnReports = new ArrayList<>();
   private final List<History.RosterError> rosterErrors = new ArrayList<>();
-  private String idleEmitterService = ORIGIN.service();
+  private final List<OwnerHistory.Write> writes = new ArrayList<>();
+  private final List<OwnerHistory.Read> reads = new ArrayList<>();
+  private final List<OwnerHistory.Post> posts = new ArrayList<>();
+  private boolean withOwner;
+  private @Nullable OutcomeDecision shownDecision;
+  private String key = ConflictKeys.formatAccountKey(0);
+  private String service = "accounts";
+  private int depth;
+  private String idleEmitterService = service;
   private long idleArrivalMicros = toMicros(4);
   private History.Conflict.Kind kind = History.Conflict.Kind.HARMFUL;
   private long arrivalMicros = toMicros(4);
@@ -237,6 +250,197 @@ class PromiseCheckerTest {
     assertThat(timeline.computeCompleteShare(toMicros(0), toMicros(4))).isEqualTo(0.5);
   }
 
+  @Test
+  void requiresReportOfTimelyCheckoutDespiteLateAccountService() {
+    useCheckout();
+    idleArrivalMicros = toMicros(22);
+    observeFinding(20, FindingState.REFUTED, "");
+    assertThat(findBrokenRules()).containsExactly(Rule.TIMELY_CONFLICTS_ARE_DECIDED);
+    observeFinding(30, FindingState.CONFIRMED, "");
+    assertThat(findBrokenRules()).isEmpty();
+  }
+
+  @Test
+  void rejectsVerdictOnCheckoutWithLateService() {
+    useCheckout();
+    idleEmitterService = "checkout3";
+    idleArrivalMicros = toMicros(22);
+    observeFinding(30, FindingState.CONFIRMED, "");
+    assertThat(findBrokenRules()).containsExactly(Rule.MISSING_EVENTS_BLOCK_VERDICTS);
+  }
+
+  @Test
+  void rejectsVerdictOnCheckoutWithoutTheEventsOfOneService() {
+    useCheckout();
+    sentAccessCount--;
+    observeFinding(30, FindingState.CONFIRMED, "");
+    assertThat(findBrokenRules())
+        .containsExactly(Rule.MISSING_EVENTS_BLOCK_VERDICTS, Rule.LOSSES_ARE_DECLARED);
+  }
+
+  @Test
+  void requiresAnomalyOfLostViewCount() {
+    key = ConflictKeys.formatViewKey(0);
+    observeFinding(8, FindingState.INCONCLUSIVE, "");
+    assertThat(findBrokenRules()).containsExactly(Rule.TIMELY_CONFLICTS_ARE_DECIDED);
+    observeFinding(9, FindingState.ANOMALY, "");
+    assertThat(findBrokenRules()).isEmpty();
+  }
+
+  @Test
+  void rejectsReportOfAnomalyUnlessItsOwnerDecidedIt() {
+    observeAnomaly();
+    shownDecision = new OutcomeDecision(OUTCOME, Decision.BUG, "write 10", Instant.EPOCH);
+    observeFinding(11, FindingState.CONFIRMED, "");
+    postLatestFinding("first");
+    assertThat(findBrokenRules())
+        .containsExactly(Rule.ONLY_PROVEN_RACES_ARE_REPORTED, Rule.ONLY_REPORTS_ARE_POSTED);
+    addWrite(10, Decision.BUG, true, true);
+    assertThat(findBrokenRules()).isEmpty();
+  }
+
+  @Test
+  void rejectsLossOfAcknowledgedDecision() {
+    observeAnomaly();
+    addWrite(10, Decision.ACCEPTABLE, true, true);
+    addRead(12, Decision.ACCEPTABLE, "write 10", FindingState.BENIGN);
+    assertThat(findBrokenRules()).isEmpty();
+    addRead(14, Decision.UNDECIDED, "", FindingState.ANOMALY);
+    assertThat(findBrokenRules()).containsExactly(Rule.DECISIONS_PERSIST);
+  }
+
+  @Test
+  void rejectsReturnOfReplacedDecision() {
+    observeAnomaly();
+    addWrite(10, Decision.ACCEPTABLE, true, true);
+    addWrite(12, Decision.UNDECIDED, true, true);
+    addRead(14, Decision.UNDECIDED, "", null);
+    assertThat(findBrokenRules()).isEmpty();
+    addRead(16, Decision.ACCEPTABLE, "write 10", null);
+    assertThat(findBrokenRules()).containsExactly(Rule.DECISIONS_PERSIST);
+  }
+
+  @Test
+  void acceptsUnacknowledgedDecisionOnceAtAnyLaterTime() {
+    observeAnomaly();
+    addWrite(10, Decision.ACCEPTABLE, true, false);
+    addWrite(12, Decision.BUG, true, true);
+    addRead(14, Decision.BUG, "write 12", null);
+    addRead(16, Decision.ACCEPTABLE, "write 10", null);
+    assertThat(findBrokenRules()).isEmpty();
+    addWrite(18, Decision.BUG, true, true);
+    addRead(20, Decision.ACCEPTABLE, "write 10", null);
+    assertThat(findBrokenRules()).containsExactly(Rule.DECISIONS_PERSIST);
+  }
+
+  @Test
+  void rejectsLossOfUnacknowledgedDecisionThatWasShown() {
+    observeAnomaly();
+    addWrite(10, Decision.BUG, true, true);
+    addWrite(12, Decision.ACCEPTABLE, true, false);
+    addRead(14, Decision.ACCEPTABLE, "write 12", null);
+    addRead(16, Decision.BUG, "write 10", null);
+    assertThat(findBrokenRules()).containsExactly(Rule.DECISIONS_PERSIST);
+  }
+
+  @Test
+  void rejectsDecisionWithReaderToken() {
+    observeAnomaly();
+    addWrite(10, Decision.ACCEPTABLE, false, false);
+    assertThat(findBrokenRules()).isEmpty();
+    addRead(12, Decision.ACCEPTABLE, "write 10", null);
+    assertThat(findBrokenRules())
+        .containsExactly(Rule.DECISIONS_PERSIST, Rule.DECISIONS_NEED_THE_ADMIN_TOKEN);
+    reads.clear();
+    addWrite(14, Decision.ACCEPTABLE, false, true);
+    assertThat(findBrokenRules()).containsExactly(Rule.DECISIONS_NEED_THE_ADMIN_TOKEN);
+  }
+
+  @Test
+  void rejectsStateThatContradictsItsDecision() {
+    observeAnomaly();
+    addWrite(10, Decision.BUG, true, true);
+    addRead(12, Decision.BUG, "write 10", FindingState.ANOMALY);
+    assertThat(findBrokenRules()).containsExactly(Rule.ANOMALIES_FOLLOW_DECISIONS);
+  }
+
+  @Test
+  void rejectsMissingAnomaly() {
+    observeAnomaly();
+    reads.add(
+        new OwnerHistory.Read(
+            OwnerHistory.Read.Source.MISSING_FINDING,
+            OUTCOME.getId(),
+            Decision.UNDECIDED,
+            "",
+            null,
+            toMicros(12),
+            toMicros(13)));
+    assertThat(findBrokenRules()).containsExactly(Rule.ANOMALIES_FOLLOW_DECISIONS);
+  }
+
+  @Test
+  void requiresOneDeliveryOfEachReport() {
+    withOwner = true;
+    observeFinding(8, FindingState.CONFIRMED, "");
+    assertThat(findBrokenRules()).containsExactly(Rule.REPORTS_ARE_POSTED);
+    postLatestFinding("first");
+    postLatestFinding("first");
+    assertThat(findBrokenRules()).isEmpty();
+    postLatestFinding("second");
+    assertThat(findBrokenRules()).containsExactly(Rule.ONLY_REPORTS_ARE_POSTED);
+  }
+
+  @Test
+  void rejectsPostOfAnomaly() {
+    observeAnomaly();
+    postLatestFinding("first");
+    assertThat(findBrokenRules()).containsExactly(Rule.ONLY_REPORTS_ARE_POSTED);
+  }
+
+  private void useCheckout() {
+    service = "checkout0";
+    depth = 15;
+    sentAccessCount += 2 * depth;
+  }
+
+  private void observeAnomaly() {
+    withOwner = true;
+    key = ConflictKeys.formatViewKey(0);
+    observeFinding(8, FindingState.ANOMALY, "");
+  }
+
+  private void addWrite(int second, Decision decision, boolean authorized, boolean acknowledged) {
+    writes.add(
+        new OwnerHistory.Write(
+            OUTCOME.getId(),
+            decision,
+            "write " + second,
+            authorized,
+            toMicros(second),
+            toMicros(second + 1),
+            acknowledged));
+  }
+
+  private void addRead(int second, Decision decision, String reason, @Nullable FindingState state) {
+    reads.add(
+        new OwnerHistory.Read(
+            state == null
+                ? OwnerHistory.Read.Source.DECISION_LIST
+                : OwnerHistory.Read.Source.FINDING,
+            OUTCOME.getId(),
+            decision,
+            reason,
+            state,
+            toMicros(second),
+            toMicros(second + 1)));
+  }
+
+  private void postLatestFinding(String deliveryId) {
+    History.Observation latest = observations.get(observations.size() - 1);
+    posts.add(new OwnerHistory.Post(latest.micros(), latest.finding(), deliveryId));
+  }
+
   private void observeFinding(int delaySeconds, FindingState state, String reason) {
     observations.add(
         new History.Observation(
@@ -249,12 +453,16 @@ class PromiseCheckerTest {
                 null,
                 null,
                 "",
-                List.of(KEY),
+                List.of(key),
                 List.of(),
                 List.of(),
                 1,
                 Instant.EPOCH,
-                null)));
+                null,
+                null,
+                OUTCOME.getId(),
+                shownDecision,
+                List.of())));
   }
 
   private List<Rule> findBrokenRules() {
@@ -271,10 +479,10 @@ class PromiseCheckerTest {
     History.SentBatch batch =
         new History.SentBatch(
             header,
-            ORIGIN,
+            new Origin(7, service, INSTANCE_ID, "build"),
             500,
             List.of(new History.SecondCount(RACE_SECOND, 10)),
-            Collections.nCopies(sentAccessCount, new History.KeyAccess(KEY, toMicros(0))),
+            Collections.nCopies(sentAccessCount, new History.KeyAccess(key, toMicros(0))),
             toMicros(4),
             arrivalMicros,
             arrivalMicros);
@@ -294,10 +502,10 @@ class PromiseCheckerTest {
             List.of(new History.Emission(7, new History.SecondCount(RACE_SECOND, emittedCount))),
             List.of(
                 new History.Conflict(
-                    kind, KEY, toMicros(0), toMicros(1), Duration.ofMinutes(5), false)),
+                    kind, key, toMicros(0), toMicros(1), Duration.ofMinutes(5), false, depth)),
             List.of(
                 new History.Request(
-                    ORIGIN.instanceId(), "/read", toMicros(0), toMicros(1), responseStatus)),
+                    INSTANCE_ID, "/read", toMicros(0), toMicros(1), responseStatus)),
             observations,
             observations.stream()
                 .skip(Math.max(0, observations.size() - 1))
@@ -315,10 +523,11 @@ class PromiseCheckerTest {
                 sample),
             List.of(new History.CopyCount(BATCH_ID, diskCount)),
             List.of(new History.Rerun("rp-1", rerunExitStatus, 4, 0)),
-            List.of(new History.Lifetime(ORIGIN.instanceId(), 0, 0, killMicros, killMicros)),
+            List.of(new History.Lifetime(INSTANCE_ID, 0, 0, killMicros, killMicros)),
             leaks,
             withdrawnReports,
-            rosterErrors);
+            rosterErrors,
+            withOwner ? new OwnerHistory(writes, reads, posts) : null);
     return PromiseChecker.findViolations(Json.decodeValue(Json.encodeValue(history), History.class))
         .stream()
         .map(Violation::rule)

@@ -1,0 +1,142 @@
+package io.raceproof.faulttest.check;
+
+import io.raceproof.faulttest.history.OwnerHistory;
+import io.raceproof.protocol.finding.Decision;
+import io.raceproof.protocol.finding.Finding;
+import io.raceproof.protocol.finding.FindingState;
+import io.raceproof.protocol.finding.OutcomeDecision;
+import io.raceproof.protocol.json.Json;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/**
+ * Checks each outcome's decision as a register with one sequential writer: a read returns no write
+ * that another had replaced before the read started. Its finding's state must match.
+ */
+final class DecisionCheck {
+  private final HistoryIndex index;
+  private final OwnerHistory owner;
+  private final Consumer<Violation> violations;
+  private final Map<String, Long> firstReadMicrosByReason;
+  private final Map<String, List<OwnerHistory.Write>> authorizedWritesByOutcome;
+
+  DecisionCheck(HistoryIndex index, OwnerHistory owner, Consumer<Violation> violations) {
+    this.index = index;
+    this.owner = owner;
+    this.violations = violations;
+    firstReadMicrosByReason =
+        owner.reads().stream()
+            .collect(
+                Collectors.toMap(
+                    OwnerHistory.Read::reason, OwnerHistory.Read::endMicros, Math::min));
+    authorizedWritesByOutcome =
+        owner.writes().stream()
+            .filter(OwnerHistory.Write::authorized)
+            .collect(Collectors.groupingBy(OwnerHistory.Write::outcomeId));
+  }
+
+  /** Whether {@code finding} shows the decision {@code bug}, and the owner sent that decision. */
+  static boolean wasDecidedAsBug(Finding finding, OwnerHistory owner) {
+    OutcomeDecision shown = finding.decision();
+    return shown != null
+        && shown.decision() == Decision.BUG
+        && owner.writes().stream()
+            .anyMatch(
+                write ->
+                    write.authorized()
+                        && write.decision() == Decision.BUG
+                        && write.reason().equals(shown.reason())
+                        && write.outcomeId().equals(finding.outcomeId()));
+  }
+
+  void checkDecisions() {
+    for (OwnerHistory.Write write : owner.writes()) {
+      if (!write.authorized()
+          && (write.acknowledged() || firstReadMicrosByReason.containsKey(write.reason()))) {
+        addViolation(
+            Violation.Rule.DECISIONS_NEED_THE_ADMIN_TOKEN,
+            write.outcomeId(),
+            write.startMicros(),
+            "accepted '" + write.reason() + "' with the reader's token");
+      }
+    }
+    for (OwnerHistory.Read read : owner.reads()) {
+      if (read.source() == OwnerHistory.Read.Source.MISSING_FINDING) {
+        addViolation(
+            Violation.Rule.ANOMALIES_FOLLOW_DECISIONS,
+            read.outcomeId(),
+            read.startMicros(),
+            "had lost its finding");
+      } else {
+        checkValue(read);
+        checkState(read);
+      }
+    }
+  }
+
+  private void checkValue(OwnerHistory.Read read) {
+    List<OwnerHistory.Write> writes =
+        authorizedWritesByOutcome.getOrDefault(read.outcomeId(), List.of());
+    Optional<OwnerHistory.Write> latest =
+        writes.stream()
+            .filter(write -> getAppliedMicros(write) < read.startMicros())
+            .reduce((earlier, later) -> later);
+    boolean undecided = read.decision() == Decision.UNDECIDED;
+    long latestStartMicros = latest.map(OwnerHistory.Write::startMicros).orElse(Long.MIN_VALUE);
+    boolean explained =
+        (undecided && latest.isEmpty())
+            || writes.stream()
+                .anyMatch(
+                    write ->
+                        write.decision() == read.decision()
+                            && (undecided || write.reason().equals(read.reason()))
+                            && write.startMicros() <= read.endMicros()
+                            && getAppliedMicros(write) >= latestStartMicros);
+    if (!explained) {
+      addViolation(
+          Violation.Rule.DECISIONS_PERSIST,
+          read.outcomeId(),
+          read.startMicros(),
+          "was %s '%s' in the %s; the latest applied write is %s"
+              .formatted(
+                  Json.formatEnum(read.decision()),
+                  read.reason(),
+                  Json.formatEnum(read.source()),
+                  latest.map(Object::toString).orElse("none")));
+    }
+  }
+
+  private void checkState(OwnerHistory.Read read) {
+    FindingState expected =
+        switch (read.decision()) {
+          case BUG -> FindingState.CONFIRMED;
+          case ACCEPTABLE -> FindingState.BENIGN;
+          case UNDECIDED -> FindingState.ANOMALY;
+        };
+    FindingState actual = read.state();
+    if (actual != null && actual != expected) {
+      addViolation(
+          Violation.Rule.ANOMALIES_FOLLOW_DECISIONS,
+          read.outcomeId(),
+          read.startMicros(),
+          "was " + Json.formatEnum(read.decision()) + " and " + Json.formatEnum(actual));
+    }
+  }
+
+  /**
+   * Returns when a response first showed that {@code write} was applied, or {@link Long#MAX_VALUE}.
+   */
+  private long getAppliedMicros(OwnerHistory.Write write) {
+    return write.acknowledged()
+        ? write.endMicros()
+        : firstReadMicrosByReason.getOrDefault(write.reason(), Long.MAX_VALUE);
+  }
+
+  private void addViolation(Violation.Rule rule, String outcomeId, long micros, String predicate) {
+    violations.accept(
+        rule.createViolation(outcomeId + " at " + index.describeTime(micros) + " " + predicate));
+  }
+}

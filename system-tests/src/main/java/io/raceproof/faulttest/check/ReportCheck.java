@@ -1,0 +1,129 @@
+package io.raceproof.faulttest.check;
+
+import io.raceproof.faulttest.history.ConflictKeys;
+import io.raceproof.faulttest.history.History;
+import io.raceproof.faulttest.history.Micros;
+import io.raceproof.faulttest.history.OwnerHistory;
+import io.raceproof.protocol.finding.Finding;
+import io.raceproof.protocol.finding.FindingState;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/**
+ * Checks that each report is true, stays, reruns and is posted. A report on a view counter exists
+ * only through a decision, and {@link DecisionCheck} checks when it may end.
+ */
+final class ReportCheck {
+  private static final int REPRODUCED_EXIT_STATUS = 1;
+
+  private final History history;
+  private final Consumer<Violation> violations;
+  private final Set<String> racyKeys;
+  private final List<Finding> finalReports;
+
+  ReportCheck(History history, Consumer<Violation> violations) {
+    this.history = history;
+    this.violations = violations;
+    racyKeys =
+        history.conflicts().stream()
+            .filter(
+                conflict ->
+                    conflict.kind() == History.Conflict.Kind.HARMFUL
+                        || conflict.kind() == History.Conflict.Kind.RACY)
+            .map(History.Conflict::key)
+            .collect(Collectors.toSet());
+    finalReports =
+        history.finalFindings().stream()
+            .filter(finding -> finding.state() == FindingState.CONFIRMED)
+            .toList();
+  }
+
+  void checkReports() {
+    checkObservations();
+    history.reruns().stream()
+        .filter(
+            rerun ->
+                rerun.exitStatus() != REPRODUCED_EXIT_STATUS
+                    || rerun.scheduleLength() == 0
+                    || rerun.mismatchCount() > 0)
+        .forEach(rerun -> addViolation(Violation.Rule.REPORTS_RERUN, rerun.toString()));
+    OwnerHistory owner = history.owner();
+    if (owner != null) {
+      checkPosts(owner.posts());
+    }
+  }
+
+  private void checkObservations() {
+    Set<String> finalIds = finalReports.stream().map(Finding::id).collect(Collectors.toSet());
+    for (History.Observation withdrawn : history.withdrawnReports()) {
+      if (!ConflictKeys.isOnViewKeys(withdrawn.finding())) {
+        addViolation(
+            Violation.Rule.REPORTS_PERSIST,
+            withdrawn.finding().id()
+                + " was no longer confirmed at "
+                + Micros.formatTime(withdrawn.micros()));
+      }
+    }
+    for (History.Observation observation : history.observations()) {
+      Finding finding = observation.finding();
+      if (finding.state() != FindingState.CONFIRMED) {
+        continue;
+      }
+      if (!isTrueReport(finding)) {
+        addViolation(
+            Violation.Rule.ONLY_PROVEN_RACES_ARE_REPORTED,
+            finding.id() + " reports " + finding.resources() + ": " + finding.summary());
+      }
+      if (!finalIds.contains(finding.id()) && !ConflictKeys.isOnViewKeys(finding)) {
+        addViolation(
+            Violation.Rule.REPORTS_PERSIST,
+            finding.id()
+                + " was confirmed at "
+                + Micros.formatTime(observation.micros())
+                + ", and is not at the end");
+      }
+    }
+  }
+
+  private void checkPosts(List<OwnerHistory.Post> posts) {
+    for (OwnerHistory.Post post : posts) {
+      if (!isTrueReport(post.finding())) {
+        addViolation(
+            Violation.Rule.ONLY_REPORTS_ARE_POSTED,
+            post.finding().id() + " on " + post.finding().resources() + " was posted");
+      }
+    }
+    Map<String, Set<String>> deliveryIdsByFinding =
+        posts.stream()
+            .collect(
+                Collectors.groupingBy(
+                    post -> post.finding().id(),
+                    Collectors.mapping(OwnerHistory.Post::deliveryId, Collectors.toSet())));
+    for (Finding report : finalReports) {
+      Set<String> deliveryIds = deliveryIdsByFinding.getOrDefault(report.id(), Set.of());
+      if (deliveryIds.isEmpty()) {
+        addViolation(Violation.Rule.REPORTS_ARE_POSTED, report.id() + " was never posted");
+      } else if (deliveryIds.size() > 1 && !ConflictKeys.isOnViewKeys(report)) {
+        addViolation(
+            Violation.Rule.ONLY_REPORTS_ARE_POSTED,
+            report.id() + " was posted as the different deliveries " + deliveryIds);
+      }
+    }
+  }
+
+  private boolean isTrueReport(Finding finding) {
+    OwnerHistory owner = history.owner();
+    return finding.state() == FindingState.CONFIRMED
+        && !finding.resources().isEmpty()
+        && racyKeys.containsAll(finding.resources())
+        && (finding.resources().stream().noneMatch(ConflictKeys::isViewKey)
+            || (owner != null && DecisionCheck.wasDecidedAsBug(finding, owner)));
+  }
+
+  private void addViolation(Violation.Rule rule, String message) {
+    violations.accept(rule.createViolation(message));
+  }
+}

@@ -1,0 +1,178 @@
+package io.raceproof.faulttest.load;
+
+import io.raceproof.faulttest.cluster.Endpoints;
+import io.raceproof.faulttest.history.ConflictKeys;
+import io.raceproof.faulttest.history.Micros;
+import io.raceproof.faulttest.history.OwnerHistory;
+import io.raceproof.faulttest.history.Recorder;
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.finding.Decision;
+import io.raceproof.protocol.finding.Finding;
+import io.raceproof.protocol.finding.FindingState;
+import io.raceproof.protocol.finding.OutcomeDecision;
+import io.raceproof.protocol.json.Json;
+import io.raceproof.server.rpc.NodeClient;
+import io.raceproof.server.security.TokenKind;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NoSuchElementException;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides anomalies as their owner does, through random nodes, and records each request. It never
+ * decides every third anomaly, and sends one write in eight with the reader's token. Confined to
+ * one thread at a time.
+ */
+public final class DecisionClient {
+  private final Endpoints endpoints;
+  private final Recorder recorder;
+  private final Random random;
+  private final NodeClient adminClient;
+  private final NodeClient readerClient;
+  private final Map<String, String> findingIdsByOutcome = new LinkedHashMap<>();
+  private final List<String> decidableOutcomeIds = new ArrayList<>();
+  private int writeCount;
+
+  public DecisionClient(Endpoints endpoints, Recorder recorder, long seed) {
+    this.endpoints = endpoints;
+    this.recorder = recorder;
+    random = new Random(seed);
+    adminClient = new NodeClient(endpoints.credentials(), TokenKind.ADMIN);
+    readerClient = new NodeClient(endpoints.credentials(), TokenKind.READER);
+  }
+
+  /** Sends one decision, and then reads that outcome's finding, another finding and the list. */
+  public void decideAndRead() {
+    collectAnomalies();
+    if (decidableOutcomeIds.isEmpty()) {
+      return;
+    }
+    String outcomeId = drawElement(decidableOutcomeIds);
+    writeDecision(outcomeId, drawElement(List.of(Decision.values())), random.nextInt(8) > 0);
+    readFinding(drawHost(), outcomeId);
+    readFinding(drawHost(), drawElement(List.copyOf(findingIdsByOutcome.keySet())));
+    readDecisionList(drawHost());
+  }
+
+  /** Reads the list and every anomaly from every node. */
+  public void readAllDecisions() {
+    collectAnomalies();
+    for (String host : endpoints.collectorHosts()) {
+      readDecisionList(host);
+      findingIdsByOutcome.keySet().forEach(outcomeId -> readFinding(host, outcomeId));
+    }
+  }
+
+  private void collectAnomalies() {
+    for (Finding finding : recorder.listLatestFindings()) {
+      String outcomeId = finding.outcomeId();
+      if (finding.state() == FindingState.ANOMALY
+          && outcomeId != null
+          && ConflictKeys.isOnViewKeys(finding)
+          && findingIdsByOutcome.putIfAbsent(outcomeId, finding.id()) == null
+          && findingIdsByOutcome.size() % 3 != 0) {
+        decidableOutcomeIds.add(outcomeId);
+      }
+    }
+  }
+
+  private void writeDecision(String outcomeId, Decision decision, boolean authorized) {
+    String reason = "write " + writeCount++;
+    NodeClient.Request request =
+        new NodeClient.Request(
+            "PUT",
+            "/api/v1/decisions/" + outcomeId,
+            Bytes.wrap(Json.encodeValue(Map.of("decision", decision, "reason", reason))),
+            ClusterObserver.REQUEST_TIMEOUT);
+    long startMicros = Micros.readClock();
+    boolean acknowledged = true;
+    try {
+      (authorized ? adminClient : readerClient)
+          .sendRequest(Endpoints.formatApiUrl(drawHost()), request);
+    } catch (IOException | NoSuchElementException failed) {
+      acknowledged = false;
+    }
+    recorder.addDecisionWrite(
+        new OwnerHistory.Write(
+            outcomeId,
+            decision,
+            reason,
+            authorized,
+            startMicros,
+            Micros.readClock(),
+            acknowledged));
+  }
+
+  private void readFinding(String host, String outcomeId) {
+    long startMicros = Micros.readClock();
+    try {
+      Finding finding =
+          fetchResource(host, "findings/" + findingIdsByOutcome.get(outcomeId), Finding.class);
+      recordRead(
+          OwnerHistory.Read.Source.FINDING,
+          outcomeId,
+          finding.decision(),
+          finding.state(),
+          startMicros);
+    } catch (NoSuchElementException missing) {
+      recordRead(OwnerHistory.Read.Source.MISSING_FINDING, outcomeId, null, null, startMicros);
+    } catch (IOException unavailable) {
+      // Without a response there is nothing to check.
+    }
+  }
+
+  private void readDecisionList(String host) {
+    long startMicros = Micros.readClock();
+    try {
+      OutcomeDecision[] decisions = fetchResource(host, "decisions", OutcomeDecision[].class);
+      for (String outcomeId : findingIdsByOutcome.keySet()) {
+        OutcomeDecision decision =
+            Stream.of(decisions)
+                .filter(listed -> listed.outcomeKey().getId().equals(outcomeId))
+                .findFirst()
+                .orElse(null);
+        recordRead(OwnerHistory.Read.Source.DECISION_LIST, outcomeId, decision, null, startMicros);
+      }
+    } catch (IOException unavailable) {
+      // Without a response there is nothing to check.
+    }
+  }
+
+  private void recordRead(
+      OwnerHistory.Read.Source source,
+      String outcomeId,
+      @Nullable OutcomeDecision decision,
+      @Nullable FindingState state,
+      long startMicros) {
+    recorder.addDecisionRead(
+        new OwnerHistory.Read(
+            source,
+            outcomeId,
+            decision == null ? Decision.UNDECIDED : decision.decision(),
+            decision == null ? "" : decision.reason(),
+            state,
+            startMicros,
+            Micros.readClock()));
+  }
+
+  private <T> T fetchResource(String host, String path, Class<T> type) throws IOException {
+    return Json.decodeValue(
+        readerClient.sendRequest(
+            Endpoints.formatApiUrl(host),
+            NodeClient.Request.get("/api/v1/" + path, ClusterObserver.REQUEST_TIMEOUT)),
+        type);
+  }
+
+  private String drawHost() {
+    return drawElement(endpoints.collectorHosts());
+  }
+
+  private <T> T drawElement(List<T> elements) {
+    return elements.get(random.nextInt(elements.size()));
+  }
+}
