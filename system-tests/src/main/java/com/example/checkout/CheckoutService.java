@@ -23,9 +23,9 @@ import redis.clients.jedis.params.SetParams;
 
 /**
  * One service of a checkout, {@code POST /NAME/OPERATION/AMOUNT}. The services form a binary tree,
- * in which index i calls 2i + 1 and 2i + 2, in parallel if i is even. Each also updates keys that
- * all checkouts share. The deepest service with two callees, the coordinator, has the first read a
- * balance and the second write it.
+ * in which index i calls 2i + 1 and 2i + 2, in parallel if i is even. All checkouts share a counter
+ * in each service, a session, a cached price and a log. The deepest service with two callees, the
+ * coordinator, has the first read a balance and the second write it.
  *
  * <p>The operation {@code rewrite} can lose an update. {@code increment} cannot. {@code locked}
  * runs the code of {@code rewrite} under a lock that only the root holds.
@@ -40,6 +40,9 @@ public final class CheckoutService {
   /** The response's body is then the index of the service that gave no response. */
   public static final int CALLEE_FAILED_STATUS = 502;
 
+  private static final int SESSION_INDEX = 1;
+  private static final int PRICE_INDEX = 2;
+  private static final int LOG_INDEX = 5;
   private static final long PROCESSING_MILLIS = 400;
   private static final long LOCK_RETRY_MILLIS = 200;
 
@@ -125,7 +128,7 @@ public final class CheckoutService {
   }
 
   private Reply handleOrder(Order order) throws InterruptedException {
-    updateSharedKeys();
+    updateSharedKeys(order);
     int readerIndex = getReaderIndex(serviceCount);
     if (index == readerIndex) {
       return Reply.createSuccess(readBalance(order.name));
@@ -141,19 +144,16 @@ public final class CheckoutService {
         : callSubtrees(order);
   }
 
-  private void updateSharedKeys() {
+  /** The values are short numbers, which a bundle keeps as they were recorded. */
+  private void updateSharedKeys(Order order) {
     redis.incr(COUNTER_PREFIX + index);
-    switch (index % 3) {
-      case 0 -> redis.set("session:" + index, "open", SetParams.setParams().ex(600));
-      case 1 -> {
-        if (redis.get("price:" + index) == null) {
-          redis.set("price:" + index, "1999", SetParams.setParams().ex(30));
-        }
-      }
-      default -> {
-        redis.lpush("log:" + index, "checkout");
-        redis.ltrim("log:" + index, 0, 9);
-      }
+    if (index == SESSION_INDEX) {
+      redis.set("session", "1", SetParams.setParams().ex(600));
+    } else if (index == PRICE_INDEX && redis.get("price") == null) {
+      redis.set("price", "1999", SetParams.setParams().ex(30));
+    } else if (index == LOG_INDEX) {
+      redis.lpush("log", Long.toString(order.amount));
+      redis.ltrim("log", 0, 9);
     }
   }
 

@@ -62,6 +62,10 @@ public final class FaultTestCommand implements Callable<Integer> {
   private static final int EXIT_VIOLATION = 1;
   private static final int EXIT_USAGE = 2;
   private static final int EXIT_FAILURE = 3;
+  private static final int SANDBOX_SLOT_COUNT = 2;
+
+  /** The replays of the checkouts need about two more slots. */
+  private static final int CHECKOUT_SANDBOX_SLOT_COUNT = 4;
 
   enum ScenarioName {
     RANDOM,
@@ -267,6 +271,7 @@ public final class FaultTestCommand implements Callable<Integer> {
             directory,
             collectorCount,
             createScenario().getZoneCount(),
+            depth == 0 ? SANDBOX_SLOT_COUNT : CHECKOUT_SANDBOX_SLOT_COUNT,
             Stream.concat(nodeOptions.stream(), Stream.of("--config=" + configurationFile))
                 .toList())) {
       cluster.listNodes().forEach(node -> node.setRelease(getInitialRelease()));

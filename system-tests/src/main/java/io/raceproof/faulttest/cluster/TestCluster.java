@@ -35,7 +35,12 @@ public final class TestCluster implements AutoCloseable {
    * Creates the nodes, each with the further {@code nodeOptions}, but does not start them. They are
    * numbered round-robin over {@code zoneCount} zones, and declare no zone if it is 1.
    */
-  public TestCluster(Path directory, int collectorCount, int zoneCount, List<String> nodeOptions)
+  public TestCluster(
+      Path directory,
+      int collectorCount,
+      int zoneCount,
+      int sandboxSlotCount,
+      List<String> nodeOptions)
       throws IOException {
     this.directory = directory;
     List<String> hosts =
@@ -58,7 +63,9 @@ public final class TestCluster implements AutoCloseable {
     }
     for (int zone = 0; zone < zoneCount; zone++) {
       String id = zoneCount == 1 ? "sandbox" : "sandbox-" + zone;
-      sandboxes.add(createNode(collectorCount + zone, id, "--roles=sandbox", "--sandbox-slots=2"));
+      sandboxes.add(
+          createNode(
+              collectorCount + zone, id, "--roles=sandbox", "--sandbox-slots=" + sandboxSlotCount));
     }
     spare = createNode(collectorCount + zoneCount, "spare", "--roles=collector");
     for (int zone = 0; zoneCount > 1 && zone < zoneCount; zone++) {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class OptionalTraffic implements AutoCloseable {
   private static final long LOOP_DELAY_MILLIS = 1000;
 
-  /** In iterations. A deep proof occupies one of a worker's two slots for most of that time. */
+  /** In iterations. A proof in a checkout occupies a sandbox slot for most of that time. */
   private static final int DEEP_RACE_PERIOD = 25;
 
   private static final int ANOMALY_PERIOD = 15;
