@@ -1,5 +1,6 @@
 package io.raceproof.benchmarks;
 
+import io.raceproof.benchmarks.overload.FailoverCommand;
 import io.raceproof.benchmarks.agent.AgentCommand;
 import io.raceproof.benchmarks.agent.OperatorsCommand;
 import io.raceproof.benchmarks.agent.SafetyCommand;
@@ -23,6 +24,7 @@ import picocli.CommandLine.Option;
     subcommands = {
       IngestCommand.class,
       OverloadCommand.class,
+      FailoverCommand.class,
       AgentCommand.class,
       StacksCommand.class,
       SafetyCommand.class,

@@ -92,7 +92,7 @@ public final class ClusterOptions {
             credentialsDirectory == null ? null : new Credentials(credentialsDirectory));
   }
 
-  int getServerCount() {
+  public int getServerCount() {
     return isLocal() ? serverCount : collectorAddresses.size();
   }
 

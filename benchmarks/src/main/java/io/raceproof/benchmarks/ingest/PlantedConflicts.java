@@ -57,9 +57,16 @@ public final class PlantedConflicts implements AutoCloseable {
   private final ReplayQueue queue;
   private final Map<Long, List<Event>> eventsByKey = new ConcurrentHashMap<>();
   private final Map<Long, Long> delayMicrosByKey = new ConcurrentHashMap<>();
+  private final int maxLeaseCount;
   private final PeriodicTask poller;
 
   public PlantedConflicts(RaceproofCluster cluster) throws IOException {
+    this(cluster, Integer.MAX_VALUE);
+  }
+
+  /** Takes at most {@code maxLeaseCount} jobs in each 100 ms, so that the queue can fill. */
+  public PlantedConflicts(RaceproofCluster cluster, int maxLeaseCount) throws IOException {
+    this.maxLeaseCount = maxLeaseCount;
     long emitterId = new SplittableRandom().nextLong();
     origin = new Origin(emitterId, "planted", "planted-" + Long.toHexString(emitterId), "");
     emitter = Emitter.start(cluster.createEmitterSettings(origin));
@@ -163,9 +170,11 @@ public final class PlantedConflicts implements AutoCloseable {
   }
 
   private void takeCandidates() throws IOException {
-    for (ReplayJob job = queue.leaseJob(WORKER_ID, Set.of());
-        job != null;
-        job = queue.leaseJob(WORKER_ID, Set.of())) {
+    for (int count = 0; count < maxLeaseCount; count++) {
+      ReplayJob job = queue.leaseJob(WORKER_ID, Set.of());
+      if (job == null) {
+        return;
+      }
       Candidate candidate = job.decodeCandidate();
       List<Event> expected = eventsByKey.get(candidate.witness().keyHash());
       if (expected != null

@@ -96,7 +96,7 @@ public final class RaceproofCluster implements BatchTarget {
   }
 
   /** Returns the collectors that this program started. */
-  List<ProcessHandle> getCollectorProcesses() {
+  public List<ProcessHandle> getCollectorProcesses() {
     return collectorProcesses;
   }
 

@@ -1,5 +1,6 @@
 package io.raceproof.benchmarks.overload;
 
+import java.util.function.BooleanSupplier;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -28,19 +29,23 @@ import org.jspecify.annotations.Nullable;
 final class NettyTransport implements Transport {
   private final EventLoop loop;
   private final @Nullable SslContext tlsContext;
+  private final BooleanSupplier isCutOff;
   private final Consumer<Frame> onFrame;
   private final Runnable onDisconnect;
   private final List<Frame> queuedFrames = new ArrayList<>();
   private @Nullable Channel channel;
   private boolean connected;
+  private boolean losesFrames;
 
   NettyTransport(
       EventLoop loop,
       @Nullable SslContext tlsContext,
+      BooleanSupplier isCutOff,
       Consumer<Frame> onFrame,
       Runnable onDisconnect) {
     this.loop = loop;
     this.tlsContext = tlsContext;
+    this.isCutOff = isCutOff;
     this.onFrame = onFrame;
     this.onDisconnect = onDisconnect;
   }
@@ -86,6 +91,13 @@ final class NettyTransport implements Transport {
 
   @Override
   public void sendFrame(Frame frame) {
+    if (isCutOff.getAsBoolean()) {
+      // Later frames must not overtake a lost one.
+      losesFrames = true;
+    }
+    if (losesFrames) {
+      return;
+    }
     if (connected && channel != null) {
       channel.writeAndFlush(Unpooled.wrappedBuffer(FrameCodec.encodeFrame(frame)));
     } else {
@@ -98,6 +110,7 @@ final class NettyTransport implements Transport {
     Channel closed = channel;
     channel = null;
     connected = false;
+    losesFrames = false;
     queuedFrames.clear();
     if (closed != null) {
       closed.close();

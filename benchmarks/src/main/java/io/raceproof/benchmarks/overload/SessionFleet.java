@@ -53,7 +53,9 @@ final class SessionFleet implements AutoCloseable {
   private long droppedCount;
   private long unacknowledgedBatchCount;
   private long lastAbnormalMicros;
+  private long maxAcknowledgementMicros;
   private volatile boolean stopping;
+  private volatile boolean cutOff;
 
   /** {@code cycles} hold {@code cycleEventCount} events per second, which is the lowest rate. */
   SessionFleet(RaceproofCluster cluster, List<BatchCycle> cycles, long cycleEventCount) {
@@ -90,6 +92,22 @@ final class SessionFleet implements AutoCloseable {
    */
   synchronized long getLastAbnormalMicros() {
     return lastAbnormalMicros;
+  }
+
+  /** Returns the longest time from a batch's creation to its acknowledgement since the last call. */
+  synchronized long takeMaxAcknowledgementMicros() {
+    long micros = maxAcknowledgementMicros;
+    maxAcknowledgementMicros = 0;
+    return micros;
+  }
+
+  /** While {@code value} is true, the emitters' connections lose what they send. */
+  void setCutOff(boolean value) {
+    cutOff = value;
+  }
+
+  boolean isCutOff() {
+    return cutOff;
   }
 
   long readMicros() {
@@ -138,6 +156,7 @@ final class SessionFleet implements AutoCloseable {
   synchronized void recordAcknowledgement(BatchHeader header) {
     long now = clock.readLocalMicros();
     unacknowledgedBatchCount--;
+    maxAcknowledgementMicros = Math.max(maxAcknowledgementMicros, now - header.createdMicros());
     acknowledgedCount += header.eventCount();
     timelyCount += now - header.createdMicros() < DEADLINE_MICROS ? header.eventCount() : 0;
     if (now - header.createdMicros() > NORMAL_ACKNOWLEDGEMENT_MICROS) {

@@ -1,5 +1,7 @@
 package io.raceproof.benchmarks.traffic;
 
+import io.raceproof.protocol.batch.AccessSite;
+import java.util.stream.Stream;
 import io.raceproof.protocol.batch.Batch;
 import io.raceproof.protocol.batch.BatchHeader;
 import io.raceproof.protocol.batch.BatchId;
@@ -39,11 +41,15 @@ public final class BatchCycle {
   private final long phaseMicros;
   private final long storeHash;
   private final List<Template> templates = new ArrayList<>();
+  private final List<AccessSite> extraSites;
+  private final int inFlightCount;
 
   BatchCycle(Origin origin, long phaseMicros, long sharedPatternId, List<Batch> batches) {
     this.origin = origin;
     this.phaseMicros = phaseMicros;
     this.storeHash = Hashing.hashText(origin.service());
+    this.extraSites = List.of();
+    this.inFlightCount = 0;
     for (Batch batch : batches) {
       BatchSections sections = batch.sections();
       Map<Long, Long> patternIds = new HashMap<>();
@@ -55,6 +61,26 @@ public final class BatchCycle {
           .forEach(sharedKeyIndexes::set);
       templates.add(new Template(sections, batch.header().eventCount(), sharedKeyIndexes));
     }
+  }
+
+  private BatchCycle(BatchCycle source, List<AccessSite> extraSites, int inFlightCount) {
+    this.origin = source.origin;
+    this.phaseMicros = source.phaseMicros;
+    this.storeHash = source.storeHash;
+    this.templates.addAll(source.templates);
+    this.extraSites = extraSites;
+    this.inFlightCount = inFlightCount;
+  }
+
+  /**
+   * Returns a cycle whose absence causes defects as large as a live service's: each batch also names
+   * {@code patternIds}, and each seal lists {@code inFlightCount} accesses.
+   */
+  public BatchCycle withLargerDefects(List<Long> patternIds, int inFlightCount) {
+    return new BatchCycle(
+        this,
+        patternIds.stream().map(id -> new AccessSite(id, 0, id, 0, false, false)).toList(),
+        inFlightCount);
   }
 
   public Origin getOrigin() {
@@ -76,8 +102,17 @@ public final class BatchCycle {
   }
 
   public Seal createSeal(long sequence, long startMicros, boolean last) {
+    long throughMicros = startMicros + getDelayMicros(sequence) - 2 * Hop.ACCESS_MICROS;
     return new Seal(
-        startMicros + getDelayMicros(sequence) - 2 * Hop.ACCESS_MICROS, List.of(), last);
+        throughMicros,
+        IntStream.range(0, last ? 0 : inFlightCount)
+            .mapToObj(
+                index ->
+                    new Seal.InFlightAccess(
+                        Hashing.combineHashes(throughMicros, index),
+                        throughMicros - Hop.ACCESS_MICROS))
+            .toList(),
+        last);
   }
 
   /** Each {@code copyIndex} gives other traces and keys at the same times. */
@@ -102,7 +137,9 @@ public final class BatchCycle {
         traceIds,
         sections.messageIds(),
         keyHashes,
-        sections.sites(),
+        extraSites.isEmpty()
+            ? sections.sites()
+            : Stream.concat(sections.sites().stream(), extraSites.stream()).toList(),
         sections.accesses(),
         sections.payloadLength(),
         sections.payload());
