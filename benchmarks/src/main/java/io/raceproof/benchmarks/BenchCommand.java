@@ -1,6 +1,5 @@
 package io.raceproof.benchmarks;
 
-import io.raceproof.benchmarks.overload.FailoverCommand;
 import io.raceproof.benchmarks.agent.AgentCommand;
 import io.raceproof.benchmarks.agent.OperatorsCommand;
 import io.raceproof.benchmarks.agent.SafetyCommand;
@@ -9,6 +8,7 @@ import io.raceproof.benchmarks.burst.BurstCommand;
 import io.raceproof.benchmarks.clocks.ClocksCommand;
 import io.raceproof.benchmarks.hotkey.HotKeyCommand;
 import io.raceproof.benchmarks.ingest.IngestCommand;
+import io.raceproof.benchmarks.overload.FailoverCommand;
 import io.raceproof.benchmarks.overload.OverloadCommand;
 import io.raceproof.benchmarks.queue.QueueCommand;
 import io.raceproof.benchmarks.sandbox.SandboxCommand;

@@ -23,6 +23,13 @@ final class DefectList {
   private final Map<WindowDefect.Scope, Integer> lastIndexByScope =
       new EnumMap<>(WindowDefect.Scope.class);
 
+  DefectList() {}
+
+  DefectList(DefectList source) {
+    defects.addAll(source.defects);
+    lastIndexByScope.putAll(source.lastIndexByScope);
+  }
+
   void addDefect(WindowDefect defect) {
     Integer lastIndex = lastIndexByScope.get(defect.scope());
     if (lastIndex != null && isContinuation(defects.get(lastIndex), defect)) {

@@ -41,7 +41,7 @@ final class EmitterTimeline {
 
   private final long emitterId;
   private final ReceivedBatches batches;
-  private final DefectList gaps = new DefectList();
+  private final DefectList gaps;
   private final Map<String, UnwatchedOperation> unwatched = new LinkedHashMap<>();
   private Set<Long> patternIds = new HashSet<>();
   private @Nullable RosterEntry rosterEntry;
@@ -51,6 +51,16 @@ final class EmitterTimeline {
   EmitterTimeline(long emitterId, long deadlineMicros) {
     this.emitterId = emitterId;
     this.batches = new ReceivedBatches(deadlineMicros);
+    this.gaps = new DefectList();
+  }
+
+  /** Copies what {@link #listDefects} reads. */
+  EmitterTimeline(EmitterTimeline source) {
+    emitterId = source.emitterId;
+    batches = new ReceivedBatches(source.batches);
+    gaps = new DefectList(source.gaps);
+    patternIds = new HashSet<>(source.patternIds);
+    rosterEntry = source.rosterEntry;
   }
 
   /**

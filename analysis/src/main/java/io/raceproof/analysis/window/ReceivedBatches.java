@@ -25,6 +25,12 @@ final class ReceivedBatches {
     this.deadlineMicros = deadlineMicros;
   }
 
+  ReceivedBatches(ReceivedBatches source) {
+    this(source.deadlineMicros);
+    runs.putAll(source.runs);
+    lateBatches.putAll(source.lateBatches);
+  }
+
   /** Returns false for a duplicate, of which only an earlier receive time counts. */
   boolean addReceipt(BatchReceipt receipt) {
     long sequence = receipt.getSequence();

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
@@ -79,7 +80,11 @@ public final class SealAggregator {
     return sealedMicros;
   }
 
-  public Coverage getCoverage(long fromMicros, long processedMicros) {
+  /**
+   * Copies the state of the emitters that may have a defect. Any thread can then compute the
+   * coverage, once.
+   */
+  public Supplier<Coverage> snapshotCoverage(long fromMicros, long processedMicros) {
     long throughMicros = Math.min(rosterReadMicros, getSealedThroughMicros(processedMicros));
     List<WindowDefect> defects = new ArrayList<>();
     if (fromMicros < evictedBeforeMicros) {
@@ -97,15 +102,20 @@ public final class SealAggregator {
               Set.of(),
               true));
     }
-    for (EmitterTimeline timeline : timelines.values()) {
-      if (!timeline.isCertainlyComplete(fromMicros, throughMicros)) {
+    List<EmitterTimeline> copies =
+        timelines.values().stream()
+            .filter(timeline -> !timeline.isCertainlyComplete(fromMicros, throughMicros))
+            .map(EmitterTimeline::new)
+            .toList();
+    return () -> {
+      for (EmitterTimeline timeline : copies) {
         timeline.listDefects(fromMicros).stream()
             .filter(defect -> defect.startMicros() < throughMicros)
             .forEach(defects::add);
       }
-    }
-    return new Coverage(
-        fromMicros, throughMicros, DefectList.compactDefects(defects, MAX_DEFECT_COUNT));
+      return new Coverage(
+          fromMicros, throughMicros, DefectList.compactDefects(defects, MAX_DEFECT_COUNT));
+    };
   }
 
   /** Forgets the time before {@code micros}, and the emitters that left the roster before it. */

@@ -53,8 +53,10 @@ class SealAggregatorTest {
     withoutRoster.addReceipt(createReceipt(0));
     withoutRoster.confirmRoster(720 * SECOND);
 
-    assertThat(withoutRoster.getCoverage(150 * SECOND, 720 * SECOND).defects()).isNotEmpty();
-    assertThat(withoutRoster.getCoverage(700 * SECOND, 720 * SECOND).defects()).isEmpty();
+    assertThat(withoutRoster.snapshotCoverage(150 * SECOND, 720 * SECOND).get().defects())
+        .isNotEmpty();
+    assertThat(withoutRoster.snapshotCoverage(700 * SECOND, 720 * SECOND).get().defects())
+        .isEmpty();
   }
 
   @Test
@@ -220,7 +222,7 @@ class SealAggregatorTest {
           }
         }
         assertEvidence(
-            new WindowView(aggregator.getCoverage(0, 161 * SECOND), 146 * SECOND)
+            new WindowView(aggregator.snapshotCoverage(0, 161 * SECOND).get(), 146 * SECOND)
                 .judgeWindows(
                     104 * SECOND,
                     104 * SECOND,
@@ -331,8 +333,8 @@ class SealAggregatorTest {
         .sorted(Comparator.comparingLong(BatchReceipt::receivedMicros))
         .forEach(receipt -> earliest.putIfAbsent(receipt.getSequence(), receipt));
     earliest.values().forEach(ordered::addReceipt);
-    assertThat(shuffled.getCoverage(0, 200 * SECOND))
-        .isEqualTo(ordered.getCoverage(0, 200 * SECOND));
+    assertThat(shuffled.snapshotCoverage(0, 200 * SECOND).get())
+        .isEqualTo(ordered.snapshotCoverage(0, 200 * SECOND).get());
   }
 
   private static SealAggregator createAggregator() {
@@ -391,7 +393,7 @@ class SealAggregatorTest {
 
   private WindowView getView(long processedSecond) {
     return new WindowView(
-        seals.getCoverage(0, processedSecond * SECOND), (processedSecond - 15) * SECOND);
+        seals.snapshotCoverage(0, processedSecond * SECOND).get(), (processedSecond - 15) * SECOND);
   }
 
   private Completeness judgeSecond(long second, long patternId, long processedSecond) {

@@ -1,25 +1,26 @@
 package io.raceproof.benchmarks.overload;
 
-import java.util.ArrayList;
-import io.raceproof.benchmarks.traffic.BatchCycle;
 import io.raceproof.benchmarks.BenchOptions;
-import java.util.concurrent.Callable;
-import io.raceproof.benchmarks.ingest.ClusterOptions;
-import picocli.CommandLine.Command;
-import java.time.Duration;
-import io.raceproof.protocol.status.EventCounts;
-import java.io.IOException;
 import io.raceproof.benchmarks.JavaProcesses;
+import io.raceproof.benchmarks.ingest.ClusterOptions;
+import io.raceproof.benchmarks.ingest.PlantedConflicts;
+import io.raceproof.benchmarks.ingest.RaceproofCluster;
+import io.raceproof.benchmarks.traffic.BatchCycle;
+import io.raceproof.benchmarks.traffic.Traffic;
+import io.raceproof.protocol.status.EventCounts;
+import io.raceproof.server.rpc.Polling;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import io.raceproof.benchmarks.ingest.PlantedConflicts;
-import io.raceproof.server.rpc.Polling;
-import io.raceproof.benchmarks.ingest.RaceproofCluster;
-import java.util.SplittableRandom;
-import java.util.concurrent.TimeUnit;
-import io.raceproof.benchmarks.traffic.Traffic;
+
 /** Measures ingestion and detection when a collector dies while the replay queue is full. */
 @Command(
     name = "failover",

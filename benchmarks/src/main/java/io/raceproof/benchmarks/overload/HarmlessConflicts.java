@@ -1,33 +1,34 @@
 package io.raceproof.benchmarks.overload;
 
+import io.raceproof.benchmarks.ingest.RaceproofCluster;
+import io.raceproof.emitter.Emitter;
+import io.raceproof.protocol.clock.HybridClock;
+import io.raceproof.protocol.clock.Label;
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.codec.Hashing;
+import io.raceproof.protocol.concurrent.PeriodicTask;
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.AccessType;
-import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.CodeFrame;
 import io.raceproof.protocol.event.Completion;
-import java.time.Duration;
-import io.raceproof.emitter.Emitter;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
-import io.raceproof.protocol.codec.Hashing;
-import io.raceproof.protocol.clock.HybridClock;
-import java.io.IOException;
-import java.util.stream.IntStream;
 import io.raceproof.protocol.event.KeyPattern;
-import io.raceproof.protocol.clock.Label;
-import java.util.List;
-import java.util.stream.LongStream;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Origin;
-import io.raceproof.protocol.concurrent.PeriodicTask;
 import io.raceproof.protocol.event.Position;
 import io.raceproof.protocol.event.Protocol;
-import io.raceproof.benchmarks.ingest.RaceproofCluster;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.Site;
-import java.util.SplittableRandom;
 import io.raceproof.protocol.event.TaskState;
 import io.raceproof.protocol.event.ValueSummary;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
 /** Emits overlapping blind writes, in many classes that each recur. Thread-safe. */
 final class HarmlessConflicts implements AutoCloseable {
   /** Below the number of patterns from which a service may access any. */
@@ -82,7 +83,9 @@ final class HarmlessConflicts implements AutoCloseable {
     long startMicros = clock.readMicros();
     Resource resource =
         new Resource(
-            "redis://harmless:6379/0", getKeyPrefix(classIndex % PATTERN_COUNT) + conflictCount, "");
+            "redis://harmless:6379/0",
+            getKeyPrefix(classIndex % PATTERN_COUNT) + conflictCount,
+            "");
     Access write =
         new Access(resource, AccessType.WRITE, ValueSummary.UNKNOWN, ValueSummary.ofNumber(1));
     for (int step : new int[] {1, 0}) {

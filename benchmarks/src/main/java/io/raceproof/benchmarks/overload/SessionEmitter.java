@@ -67,7 +67,11 @@ final class SessionEmitter {
             cluster.getEmitterToken(),
             clock,
             new NettyTransport(
-                loop, cluster.findTlsContext(), fleet::isCutOff, this::handleFrame, this::handleDisconnect));
+                loop,
+                cluster.findTlsContext(),
+                fleet::isCutOff,
+                this::handleFrame,
+                this::handleDisconnect));
     seal = new Seal(fleet.startMicros, List.of(), false);
   }
 

@@ -94,7 +94,9 @@ final class SessionFleet implements AutoCloseable {
     return lastAbnormalMicros;
   }
 
-  /** Returns the longest time from a batch's creation to its acknowledgement since the last call. */
+  /**
+   * Returns the longest time from a batch's creation to its acknowledgement since the last call.
+   */
   synchronized long takeMaxAcknowledgementMicros() {
     long micros = maxAcknowledgementMicros;
     maxAcknowledgementMicros = 0;

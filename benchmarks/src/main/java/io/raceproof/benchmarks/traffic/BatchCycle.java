@@ -1,7 +1,6 @@
 package io.raceproof.benchmarks.traffic;
 
 import io.raceproof.protocol.batch.AccessSite;
-import java.util.stream.Stream;
 import io.raceproof.protocol.batch.Batch;
 import io.raceproof.protocol.batch.BatchHeader;
 import io.raceproof.protocol.batch.BatchId;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * One emitter's endless sequence of batches. Each reuses a template's compressed payload and
@@ -73,8 +73,8 @@ public final class BatchCycle {
   }
 
   /**
-   * Returns a cycle whose absence causes defects as large as a live service's: each batch also names
-   * {@code patternIds}, and each seal lists {@code inFlightCount} accesses.
+   * Returns a cycle whose absence causes defects as large as a live service's: each batch also
+   * names {@code patternIds}, and each seal lists {@code inFlightCount} accesses.
    */
   public BatchCycle withLargerDefects(List<Long> patternIds, int inFlightCount) {
     return new BatchCycle(

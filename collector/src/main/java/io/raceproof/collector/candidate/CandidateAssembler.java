@@ -2,7 +2,7 @@ package io.raceproof.collector.candidate;
 
 import io.raceproof.analysis.trace.LostLink;
 import io.raceproof.analysis.window.WindowView;
-import io.raceproof.collector.lookup.LookupClient;
+import io.raceproof.collector.lookup.Lookups;
 import io.raceproof.collector.peer.LookupKey;
 import io.raceproof.collector.platform.Platform;
 import io.raceproof.collector.platform.Worker;
@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs the lookups of accepted witnesses and submits their candidates until the controller has
- * stored them. Confined to the collector's thread.
+ * stored them. Confined to the candidates' thread.
  *
  * <p>The fetched events exceed a budget by at most one candidate. A job that does not fit discards
  * its events and fetches them again later.
@@ -111,7 +111,7 @@ final class CandidateAssembler {
   private final List<Worker> idleSubmitters = new ArrayList<>();
   private final Queue<Submission> submissions =
       new PriorityQueue<>(Comparator.comparing(Submission::job, URGENT_FIRST));
-  private final LookupClient lookups;
+  private final Lookups lookups;
   private final Supplier<WindowView> views;
   private final BiConsumer<WitnessOffer, List<MissingEvidence>> onIncomplete;
   private final Consumer<CoverageGap> onGap;
@@ -120,7 +120,7 @@ final class CandidateAssembler {
   /** {@code onIncomplete} gets the offer and the missing evidence of each incomplete candidate. */
   CandidateAssembler(
       Platform platform,
-      LookupClient lookups,
+      Lookups lookups,
       Supplier<WindowView> views,
       BiConsumer<WitnessOffer, List<MissingEvidence>> onIncomplete,
       Consumer<CoverageGap> onGap) {

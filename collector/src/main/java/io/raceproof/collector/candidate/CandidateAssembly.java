@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides what to look up for one accepted witness, and when its candidate is final. A trace counts
  * as whole only if its windows were complete before the lookup that fetched it began. Confined to
- * the collector's thread.
+ * the candidates' thread.
  */
 final class CandidateAssembly {
 

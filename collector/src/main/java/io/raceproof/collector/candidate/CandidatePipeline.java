@@ -3,7 +3,7 @@ package io.raceproof.collector.candidate;
 import io.raceproof.analysis.window.WindowView;
 import io.raceproof.collector.CollectorSettings;
 import io.raceproof.collector.candidate.OfferSelector.DueOffer;
-import io.raceproof.collector.lookup.LookupClient;
+import io.raceproof.collector.lookup.Lookups;
 import io.raceproof.collector.platform.Platform;
 import io.raceproof.collector.platform.Worker;
 import io.raceproof.protocol.cluster.CoverageGap;
@@ -33,9 +33,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Holds witnesses until their windows are decided, offers them to the controller, and has the
- * accepted ones assembled. Confined to the collector's thread.
+ * accepted ones assembled. Confined to the candidates' thread.
  */
-public final class CandidatePipeline {
+final class CandidatePipeline {
   private static final Logger LOGGER = LoggerFactory.getLogger(CandidatePipeline.class);
   private static final int MAX_OFFER_COUNT = 256;
   private static final int MAX_ASSEMBLY_COUNT = 256;
@@ -45,7 +45,7 @@ public final class CandidatePipeline {
 
   private static final long RETRY_MICROS = 1_000_000;
 
-  /** Limits the judging of witnesses to a tenth of the thread that also ingests. */
+  /** Limits the judging of witnesses to a tenth of the thread, which also assembles. */
   private static final int PAUSE_FACTOR = 9;
 
   private static final long MAX_PAUSE_MICROS = 3_000_000;
@@ -78,15 +78,16 @@ public final class CandidatePipeline {
   private final UnsentTallies tallies = new UnsentTallies();
   private final PatternTurns turns = new PatternTurns();
   private final OfferSelector selector = new OfferSelector(turns);
+  private WitnessJudge judge = new WitnessJudge(WindowView.NONE);
   private boolean hasOverdueOffer;
   private boolean offering;
   private long nextJudgementMicros;
   private long nextRepeatMicros;
 
-  public CandidatePipeline(
+  CandidatePipeline(
       Platform platform,
       CollectorSettings settings,
-      LookupClient lookups,
+      Lookups lookups,
       Supplier<WindowView> views,
       Predicate<Witness> hasLateAccess,
       Consumer<CoverageGap> onGap) {
@@ -98,11 +99,11 @@ public final class CandidatePipeline {
     this.assembler = new CandidateAssembler(platform, lookups, views, this::retryWitness, onGap);
   }
 
-  public void addTally(OccurrenceTally.Key key, OccurrenceTally tally) {
+  void addTally(OccurrenceTally.Key key, OccurrenceTally tally) {
     tallies.addTally(key, tally);
   }
 
-  public void addWitness(Witness witness) {
+  void addWitness(Witness witness) {
     if (Timeline.ENABLED && !queues.containsKey(QueueKey.of(witness))) {
       Timeline.logStage(Timeline.Stage.FOUND, witness);
     }
@@ -110,13 +111,13 @@ public final class CandidatePipeline {
   }
 
   /** Returns the earliest time whose windows are awaited, or {@link Long#MAX_VALUE}. */
-  public long getEarliestAwaitedMicros() {
+  long getEarliestAwaitedMicros() {
     long now = getNowMicros();
     return getEarliestMicros(queue -> queue.isDue(now));
   }
 
   /** Returns the earliest time whose batches the log must retain, or {@link Long#MAX_VALUE}. */
-  public long getEarliestPinnedMicros() {
+  long getEarliestPinnedMicros() {
     long now = getNowMicros();
     long horizonMicros = TimeUnit.MICROSECONDS.convert(settings.horizon());
     long deferredMicros =
@@ -129,7 +130,7 @@ public final class CandidatePipeline {
   }
 
   /** Forgets the witnesses before {@code micros}, except the pinned ones. */
-  public void evictBefore(long micros) {
+  void evictBefore(long micros, boolean logHalfFull) {
     long now = getNowMicros();
     queues.values().forEach(queue -> queue.removeWitnessesBefore(micros, now));
     queues.values().removeIf(queue -> queue.isEmpty() && queue.isDue(now));
@@ -143,13 +144,13 @@ public final class CandidatePipeline {
    * Retries the incomplete candidates a second after the last call. Call it while a replay may
    * bring their evidence, because their witnesses may expire before their backoff does.
    */
-  public void rescheduleRetries() {
+  void rescheduleRetries() {
     long retryMicros = getNowMicros() + RETRY_MICROS;
     queues.values().forEach(queue -> queue.rescheduleRetries(retryMicros));
   }
 
   /** Returns the backlog as of the last offers and the last eviction. */
-  public OfferBacklog getOfferBacklog() {
+  OfferBacklog getOfferBacklog() {
     return new OfferBacklog(selector.getUnofferedClassCount(), hasOverdueOffer);
   }
 
@@ -157,7 +158,7 @@ public final class CandidatePipeline {
    * Offers and assembles whatever the current windows allow. Retention explains missing batches
    * only near {@code deletedThroughMicros}.
    */
-  public void advanceWitnesses(long deletedThroughMicros) {
+  void advanceWitnesses(long deletedThroughMicros) {
     delayed.releaseWitnesses(views.get());
     assembler.startLookups();
     int freeCount = MAX_ASSEMBLY_COUNT - assembler.getJobCount();
@@ -167,7 +168,7 @@ public final class CandidatePipeline {
       return;
     }
     long now = getNowMicros();
-    WitnessJudge judge = new WitnessJudge(views.get());
+    judge = judge.withView(views.get());
     long edgeMicros =
         Math.min(
             deletedThroughMicros + TimeUnit.MICROSECONDS.convert(settings.horizon()),

@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 /**
  * Delays the witnesses that are found long after their windows were decided. Their batches may come
  * from a retired or unknown emitter, and reach the shard before their receipts reopen those
- * windows. Confined to the collector's thread.
+ * windows. Confined to the candidates' thread.
  */
 final class DelayedWitnesses {
   /** A shard finds timely conflicts sooner than this after the coverage has passed them. */

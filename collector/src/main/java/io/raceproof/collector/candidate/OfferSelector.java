@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 /**
  * Selects the offers of one request. If they do not all fit, three orders take turns, so that none
  * starves: first offers first in their {@link PatternTurns}, undecided classes by their {@link
- * Backlogs#getRank}, and the decided classes outside those backlogs. Confined to the collector's
+ * Backlogs#getRank}, and the decided classes outside those backlogs. Confined to the candidates'
  * thread.
  */
 final class OfferSelector {

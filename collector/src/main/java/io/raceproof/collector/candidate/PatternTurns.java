@@ -12,7 +12,7 @@ import java.util.TreeMap;
 /**
  * Lets key patterns take turns at assembly. A cache or a log that many requests share has hundreds
  * of classes, and the first class of another pattern must not wait for them. Confined to the
- * collector's thread.
+ * candidates' thread.
  */
 final class PatternTurns {
   /** Classes past this turn are equal, so none waits without limit. */

@@ -24,7 +24,7 @@ import java.util.function.LongConsumer;
 
 /**
  * The events fetched for one witness, and the bounded closure of its two traces over message links
- * in both directions. Confined to the collector's thread.
+ * in both directions. Confined to the candidates' thread.
  */
 final class TraceClosure {
   private static final int MAX_TRACE_COUNT = 24;

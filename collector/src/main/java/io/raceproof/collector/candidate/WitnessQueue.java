@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The recent witnesses of one signature, class and anomaly. An open or incomplete witness never
- * delays a complete one. Confined to the collector's thread.
+ * delays a complete one. Confined to the candidates' thread.
  */
 final class WitnessQueue {
   /** One witness per window, for longer than the default window deadline. */

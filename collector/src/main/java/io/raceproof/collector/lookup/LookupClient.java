@@ -32,7 +32,7 @@ import java.util.stream.Stream;
  * <p>Lookups begin with a small limit on each reply. Those that exceed it are repeated with the
  * maximum, one at a time, which bounds the memory of the replies.
  */
-public final class LookupClient {
+public final class LookupClient implements Lookups {
   private static final long RETRY_MICROS = 2_000_000;
 
   /** The last of several slow collectors gets this multiple of the others' time in addition. */
@@ -71,6 +71,7 @@ public final class LookupClient {
     this.scheduler = scheduler;
   }
 
+  @Override
   public void startLookup(
       List<LookupKey> keys, Consumer<LookupResult> onResult, Runnable onFailure) {
     startRequest(
@@ -89,6 +90,7 @@ public final class LookupClient {
         () -> findOperations(query, nearMicros, result));
   }
 
+  @Override
   public int getPendingCount() {
     return lookups.size() + waitingLargeLookups.size();
   }

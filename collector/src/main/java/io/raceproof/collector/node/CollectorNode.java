@@ -3,7 +3,7 @@ package io.raceproof.collector.node;
 import io.raceproof.analysis.window.Coverage;
 import io.raceproof.analysis.window.WindowView;
 import io.raceproof.collector.CollectorSettings;
-import io.raceproof.collector.candidate.CandidatePipeline;
+import io.raceproof.collector.candidate.CandidateHost;
 import io.raceproof.collector.example.ExampleService;
 import io.raceproof.collector.ingest.Admission;
 import io.raceproof.collector.ingest.FlowController;
@@ -20,6 +20,7 @@ import io.raceproof.collector.peer.Peers;
 import io.raceproof.collector.peer.Probation;
 import io.raceproof.collector.peer.RelayRouter;
 import io.raceproof.collector.platform.Platform;
+import io.raceproof.collector.platform.Worker;
 import io.raceproof.collector.replication.Replicator;
 import io.raceproof.collector.replication.StorageQueue;
 import io.raceproof.collector.shuffle.LateAccesses;
@@ -81,7 +82,7 @@ public final class CollectorNode {
   private final WindowCounter windowCounter;
   private final LookupClient lookupClient;
   private final LookupServer lookupServer;
-  private final CandidatePipeline candidates;
+  private final CandidateHost candidates;
   private final ControllerLink controller;
   private final MissingBatchTracker missingBatches;
 
@@ -114,19 +115,21 @@ public final class CollectorNode {
     replicator = new Replicator(platform, settings, log, peers, shuffler);
     scrubber = new LogScrubber(platform, log, replicator::reportUnreadable);
     shuffler.setUnreadableListener(replicator::reportUnreadable);
-    owner = new EmitterOwner(peers, platform, settings.getWindowDeadlineMicros());
-    windows = new WindowMonitor(peers);
-    windowCounter = new WindowCounter(peers, scheduler.getWallMicros());
+    Worker viewWorker = platform.createWorker("views");
+    owner =
+        new EmitterOwner(peers, platform.createWorker("seals"), settings.getWindowDeadlineMicros());
+    windows = new WindowMonitor(peers, viewWorker);
+    windowCounter = new WindowCounter(peers, viewWorker, scheduler.getWallMicros());
     lookupClient = new LookupClient(peers, scheduler);
     lateAccesses = new LateAccesses(settings);
     coverageGaps = new CoverageGaps(scheduler);
     unrecordedWriters = new UnrecordedWriterReporter(peers, windows, lookupClient, coverageGaps);
     candidates =
-        new CandidatePipeline(
+        new CandidateHost(
             platform,
             settings,
+            peers,
             lookupClient,
-            windows::getView,
             lateAccesses::overlapsWitness,
             coverageGaps::addGap);
     shards =
@@ -255,9 +258,7 @@ public final class CollectorNode {
     } else if (message instanceof PeerMessage.Progress progress) {
       peers.recordProgress(sender, progress);
     } else if (message instanceof PeerMessage.CoverageRequest request) {
-      peers.sendMessage(
-          sender,
-          new PeerMessage.CoverageReply(request.epoch(), owner.getView(request.fromMicros())));
+      owner.handleRequest(sender, request);
     } else if (message instanceof PeerMessage.CoverageReply reply) {
       windows.handleReply(sender, reply);
     } else if (message instanceof PeerMessage.LookupRequest request) {
@@ -282,6 +283,7 @@ public final class CollectorNode {
     windows.startEpoch();
     missingBatches.startEpoch();
     shards.startEpoch();
+    candidates.startEpoch();
     lookupClient.startEpoch();
     replicator.startEpoch();
     shuffler.startEpoch();
@@ -340,10 +342,7 @@ public final class CollectorNode {
 
   private void advanceAnalysis() {
     shards.advanceWatermark(unrecordedWriters);
-    if (peers.isReplaying()) {
-      candidates.rescheduleRetries();
-    }
-    candidates.advanceWitnesses(peers.getMaximum(PeerMessage.Progress::deletedThroughMicros));
+    candidates.advanceWitnesses(windows.getView());
     missingBatches.checkView(windows.getView());
     long awaitedMicros = candidates.getEarliestAwaitedMicros();
     // A witness's related traces may be a horizon older.
@@ -396,6 +395,7 @@ public final class CollectorNode {
 
     ingestor.rebalanceConnections();
     windowCounter.countWindows(addEviction(windows.getView()), scheduler.getWallMicros());
+    owner.refreshStatusView(getRecentMicros());
     long recoveryMicros = TimeUnit.MICROSECONDS.convert(settings.recoveryTime());
     long retainedMicros =
         peers.getMinimum(PeerMessage.Progress::neededMicros) - settings.getRetentionMicros();
@@ -406,7 +406,8 @@ public final class CollectorNode {
                 peers.getMinimum(PeerMessage.Progress::sealedMicros),
                 missingBatches.getPinnedMicros())
             - settings.getRetentionMicros()
-            + recoveryMicros);
+            + recoveryMicros,
+        log.isHalfFull());
     owner.getSeals().evictBefore(retainedMicros + recoveryMicros / 2);
     // After a restart, peers that are still starting may hold the other half of a race.
     long now = scheduler.getMonotonicMicros();
@@ -454,10 +455,9 @@ public final class CollectorNode {
             replicator.countSameZoneBatches(),
             TimeUnit.MICROSECONDS.toMillis(
                 scheduler.getWallMicros() - shuffler.getProcessedMicros()));
-    long recentMicros = scheduler.getWallMicros() - settings.getRetentionMicros() / 2;
+    long recentMicros = getRecentMicros();
     List<WindowDefect> defects =
-        new ArrayList<>(addEviction(owner.getStatusView(recentMicros)).coverage().defects());
-    // A cached view may start before recentMicros, and even before the retention.
+        new ArrayList<>(addEviction(owner.getStatusView()).coverage().defects());
     defects.removeIf(defect -> defect.endMicros() < recentMicros);
     defects.addAll(lateAccesses.listDefects());
     boolean drained =
@@ -475,6 +475,11 @@ public final class CollectorNode {
         ingestor.takeStoreUsages(),
         owner.getSeals().getEvictedBeforeMicros(),
         coverageGaps.listGaps());
+  }
+
+  /** Returns the time from which a status lists defects. */
+  private long getRecentMicros() {
+    return scheduler.getWallMicros() - settings.getRetentionMicros() / 2;
   }
 
   /** Whether this collector drains, and the others have everything that it stores. */

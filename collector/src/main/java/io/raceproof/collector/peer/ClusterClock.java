@@ -13,7 +13,7 @@ import java.util.stream.LongStream;
  * A scheduler whose wall clock is the cluster's time: the monotonic clock, plus an offset that
  * follows the median of the collectors. One wrong or jumping system clock therefore moves nothing.
  * Each correction is the smallest that the readings prove necessary. Confined to the collector's
- * thread.
+ * thread, except the methods of {@link Scheduler}.
  */
 public final class ClusterClock implements Scheduler {
   private static final long PEER_TIMEOUT_MICROS = 10_000_000;
@@ -38,7 +38,7 @@ public final class ClusterClock implements Scheduler {
   private final Scheduler system;
   private final Map<Long, Peer> peers = new HashMap<>();
   private long joinedMicros;
-  private long offsetMicros;
+  private volatile long offsetMicros;
 
   private long spreadMicros;
   private boolean agreed;

@@ -11,6 +11,7 @@ import io.raceproof.protocol.event.EventCodec;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.protocol.wire.Frame;
 import io.raceproof.protocol.wire.FrameCodec;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -84,8 +85,7 @@ public final class PeerCodec {
       return Bytes.EMPTY;
     } else if (message instanceof PeerMessage.CoverageReply reply) {
       writer.writeVarLong(reply.epoch());
-      WindowViewCodec.writeView(writer, reply.view());
-      return Bytes.EMPTY;
+      return reply.encodedView();
     } else if (message instanceof PeerMessage.Progress progress) {
       writeProgress(writer, progress);
       return Bytes.EMPTY;
@@ -140,7 +140,10 @@ public final class PeerCodec {
       return new PeerMessage.ShuffleRequest(epoch, roundId, reader.readBytes(), receipts);
     }
     if (type == PeerMessage.CoverageReply.class) {
-      return new PeerMessage.CoverageReply(reader.readVarLong(), WindowViewCodec.readView(reader));
+      long epoch = reader.readVarLong();
+      int start = reader.skipBytes(reader.remaining());
+      return new PeerMessage.CoverageReply(
+          epoch, Bytes.wrap(Arrays.copyOfRange(reader.array(), start, reader.position())));
     }
     if (type == PeerMessage.Progress.class) {
       return readProgress(reader);

@@ -4,6 +4,8 @@ import io.raceproof.analysis.window.BatchReceipt;
 import io.raceproof.analysis.window.WindowView;
 import io.raceproof.protocol.batch.BatchId;
 import io.raceproof.protocol.cluster.ClusterMap;
+import io.raceproof.protocol.codec.ByteReader;
+import io.raceproof.protocol.codec.ByteWriter;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.wire.Frame;
@@ -143,8 +145,21 @@ public sealed interface PeerMessage {
 
   record CoverageRequest(long epoch, long fromMicros) implements Fenced {}
 
-  /** The windows as far as the sender's emitters decide them. */
-  record CoverageReply(long epoch, WindowView view) implements Fenced {}
+  /**
+   * The windows as far as the sender's emitters decide them. They stay encoded on the collectors'
+   * threads, because thousands of late emitters make megabytes of defects.
+   */
+  record CoverageReply(long epoch, Bytes encodedView) implements Fenced {
+    public static CoverageReply of(long epoch, WindowView view) {
+      ByteWriter writer = new ByteWriter(256);
+      WindowViewCodec.writeView(writer, view);
+      return new CoverageReply(epoch, writer.toBytes());
+    }
+
+    public WindowView decodeView() {
+      return WindowViewCodec.readView(new ByteReader(encodedView));
+    }
+  }
 
   /**
    * Asks for events from the batches that the receiver owns or, with {@code includeReplicas},

@@ -55,7 +55,7 @@ class TraceCompletenessTest {
     SealAggregator seals = new SealAggregator(0);
     seals.evictBefore(eventMicros / 2);
     seals.confirmRoster(2 * eventMicros);
-    WindowView view = new WindowView(seals.getCoverage(0, 2 * eventMicros), 0);
+    WindowView view = new WindowView(seals.snapshotCoverage(0, 2 * eventMicros).get(), 0);
     TraceBuilder builder = new TraceBuilder(1, 0, "POST /import");
     List<Event> events =
         Stream.of(paths.split(" "))

@@ -105,7 +105,8 @@ final class SimulatedCollector implements CollectorRegistry, CandidateSink {
   }
 
   /**
-   * Analysis and the scrubber draw no random delay, so that they do not change a seed's history.
+   * Computing workers and the scrubber draw no random delay, so that they do not change a seed's
+   * history.
    */
   private Worker createWorker(String name) {
     return switch (name) {
@@ -113,7 +114,7 @@ final class SimulatedCollector implements CollectorRegistry, CandidateSink {
           process.createWorker(
               () -> cluster.network.drawDelayMicros() + diskDelayMicros,
               getDisk()::takeWriteMicros);
-      case "analysis" -> process.createWorker(() -> 0, () -> 0);
+      case "analysis", "candidates", "seals", "views" -> process.createWorker(() -> 0, () -> 0);
       case "scrub" -> process.createWorker(() -> SCRUB_READ_MICROS + readDelayMicros, () -> 0);
       default ->
           process.createWorker(
@@ -230,12 +231,12 @@ final class SimulatedCollector implements CollectorRegistry, CandidateSink {
   private PeerMessage transformMessage(PeerMessage message) {
     if (cluster.mutation == Mutation.NO_COMPLETENESS_GATE
         && message instanceof PeerMessage.CoverageReply reply) {
-      Coverage coverage = reply.view().coverage();
-      return new PeerMessage.CoverageReply(
+      Coverage coverage = reply.decodeView().coverage();
+      return PeerMessage.CoverageReply.of(
           reply.epoch(),
           new WindowView(
               new Coverage(coverage.fromMicros(), coverage.throughMicros(), List.of()),
-              reply.view().expiredBeforeMicros()));
+              reply.decodeView().expiredBeforeMicros()));
     }
     if (cluster.queue.random.nextInt(CODEC_SAMPLING_PERIOD) != 0) {
       return message;
