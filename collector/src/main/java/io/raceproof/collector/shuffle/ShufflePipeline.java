@@ -36,6 +36,7 @@ final class ShufflePipeline {
   /** Encoding a round blocks the thread that acknowledges batches. */
   private static final long MAX_ROUND_BYTES = 2 << 20;
 
+  private static final long MAX_PAUSE_MICROS = 200_000;
   private static final long RESEND_MICROS = 1_000_000;
   private static final long MAX_EJECTION_WAIT_MICROS = 5_000_000;
 
@@ -70,6 +71,8 @@ final class ShufflePipeline {
   private boolean backlogged;
 
   private int maxRoundCount = MAX_ROUND_COUNT;
+  private int pauseFactor;
+  private boolean paused;
 
   ShufflePipeline(
       ShuffleQueue queue,
@@ -112,12 +115,21 @@ final class ShufflePipeline {
     maxRoundCount = count;
   }
 
+  /** Follows each round by a pause of {@code factor} times the time that it took the thread. */
+  void setPauseFactor(int factor) {
+    pauseFactor = factor;
+  }
+
   void sendRounds() {
     if (!peers.isSelfMember()) {
       return;
     }
-    while (rounds.size() < maxRoundCount && (queue.hasLoadedItem() || !confirmedItems.isEmpty())) {
+    while (!paused
+        && rounds.size() < maxRoundCount
+        && (queue.hasLoadedItem() || !confirmedItems.isEmpty())) {
+      long startMicros = scheduler.getMonotonicMicros();
       sendRound();
+      pauseRounds(pauseFactor * (scheduler.getMonotonicMicros() - startMicros));
     }
     backlogged = queue.peekFirst() != null;
     queue.prefetchItems(
@@ -171,6 +183,18 @@ final class ShufflePipeline {
 
   long getPendingEventCount() {
     return pendingEventCount;
+  }
+
+  private void pauseRounds(long durationMicros) {
+    if (durationMicros > 0) {
+      paused = true;
+      scheduler.scheduleTask(
+          Math.min(MAX_PAUSE_MICROS, durationMicros),
+          () -> {
+            paused = false;
+            sendRounds();
+          });
+    }
   }
 
   private void sendRound() {

@@ -24,6 +24,17 @@ public final class Shuffler {
   /** A round waits for the slowest collector, so the replay is bound by latency with fewer. */
   private static final int REPLAY_ROUND_COUNT = 12;
 
+  private static final int MIN_REPLAY_ROUND_COUNT = 2;
+
+  /**
+   * New batches share the shards' thread with a rebuild. From this lag, which is well below the one
+   * that withholds credits, each tick halves the replay's rounds in flight.
+   */
+  private static final long MAX_LIVE_LAG_MICROS = 700_000;
+
+  /** Limits a replay's rounds to a quarter of the thread that acknowledges batches. */
+  private static final int REPLAY_PAUSE_FACTOR = 3;
+
   /** How long a replay lets the new batches catch up first, unless those wait for credits. */
   private static final long MAX_YIELD_MICROS = 2_000_000;
 
@@ -35,6 +46,8 @@ public final class Shuffler {
   private Consumer<LogEntry> onUnreadable = entry -> {};
   private long nextRoundId;
   private long replayIdleMicros;
+  private int replayRoundCount = REPLAY_ROUND_COUNT;
+  private long liveLagMicros;
 
   /**
    * Batches received earlier were processed by all collectors, or by this one's previous process.
@@ -47,6 +60,7 @@ public final class Shuffler {
     this.scheduler = platform.scheduler();
     this.live = createPipeline(platform.createWorker("shuffle"), settings);
     this.replay = createPipeline(platform.createWorker("replay"), settings);
+    replay.setPauseFactor(REPLAY_PAUSE_FACTOR);
     this.replayIdleMicros = scheduler.getMonotonicMicros();
     this.clusterProcessedMicros = scheduler.getWallMicros();
   }
@@ -100,7 +114,8 @@ public final class Shuffler {
 
   /** Returns how long new batches wait for lack of capacity. Call it at every tick. */
   public long measureLagMicros() {
-    return live.measureLagMicros();
+    liveLagMicros = live.measureLagMicros();
+    return liveLagMicros;
   }
 
   public long getPendingEventCount() {
@@ -116,7 +131,11 @@ public final class Shuffler {
         peers.isClusterOverloaded()
             || (now - replayIdleMicros < MAX_YIELD_MICROS
                 && (!peers.isEveryCollector(progress -> true) || peers.isAnyCollectorBusy()));
-    replay.setMaxRoundCount(yields ? 1 : REPLAY_ROUND_COUNT);
+    replayRoundCount =
+        liveLagMicros > MAX_LIVE_LAG_MICROS
+            ? Math.max(MIN_REPLAY_ROUND_COUNT, replayRoundCount / 2)
+            : Math.min(REPLAY_ROUND_COUNT, replayRoundCount + 1);
+    replay.setMaxRoundCount(yields ? 1 : replayRoundCount);
     replay.sendRounds();
   }
 
