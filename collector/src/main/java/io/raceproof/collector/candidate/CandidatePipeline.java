@@ -27,6 +27,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -113,26 +114,33 @@ final class CandidatePipeline {
   /** Returns the earliest time whose windows are awaited, or {@link Long#MAX_VALUE}. */
   long getEarliestAwaitedMicros() {
     long now = getNowMicros();
-    return getEarliestMicros(queue -> queue.isDue(now));
+    return getEarliestMicros(
+        queue -> queue.isDue(now) ? queue.getEarliestStartMicros() : Long.MAX_VALUE);
   }
 
   /** Returns the earliest time whose batches the log must retain, or {@link Long#MAX_VALUE}. */
   long getEarliestPinnedMicros() {
     long now = getNowMicros();
     long horizonMicros = TimeUnit.MICROSECONDS.convert(settings.horizon());
-    long deferredMicros =
-        queues.values().stream()
-            .mapToLong(WitnessQueue::getUntestedStartMicros)
-            .reduce(getEarliestMicros(queue -> queue.isRecentlyOffered(now)), Math::min);
-    // A deferred witness needs only its own traces, not a horizon of related ones.
-    return Math.min(getEarliestMicros(WitnessQueue::isPinned) - horizonMicros, deferredMicros)
-        + horizonMicros;
+    return getEarliestMicros(queue -> queue.getPinnedMicros(horizonMicros, now));
   }
 
   /** Forgets the witnesses before {@code micros}, except the pinned ones. */
   void evictBefore(long micros, boolean logHalfFull) {
     long now = getNowMicros();
-    queues.values().forEach(queue -> queue.removeWitnessesBefore(micros, now));
+    int expiredCount = 0;
+    for (WitnessQueue queue : queues.values()) {
+      expiredCount += queue.expireDeferral(micros, logHalfFull, now) ? 1 : 0;
+      queue.removeWitnessesBefore(micros, now);
+    }
+    if (expiredCount > 0) {
+      LOGGER.warn(
+          "Dropped the witnesses of {} deferred classes, because {}. Those that do not recur count as shed",
+          expiredCount,
+          logHalfFull
+              ? "the log is half full"
+              : "they have waited for " + OfferDecision.MAX_DEFERRAL.toSeconds() + " s");
+    }
     queues.values().removeIf(queue -> queue.isEmpty() && queue.isDue(now));
     tallies.evictBefore(
         micros - settings.getRetentionMicros(),
@@ -273,10 +281,9 @@ final class CandidatePipeline {
     assembler.startLookups();
   }
 
-  private long getEarliestMicros(Predicate<WitnessQueue> filter) {
+  private long getEarliestMicros(ToLongFunction<WitnessQueue> getMicros) {
     return queues.values().stream()
-        .filter(filter)
-        .mapToLong(WitnessQueue::getEarliestStartMicros)
+        .mapToLong(getMicros)
         .reduce(Math.min(assembler.getEarliestMicros(), delayed.getEarliestMicros()), Math::min);
   }
 

@@ -38,6 +38,9 @@ final class WitnessQueue {
   /** Well below the delay after which the controller counts a deferred class as shed. */
   private static final long OVERDUE_MICROS = 5_000_000;
 
+  private static final long MAX_DEFERRAL_MICROS =
+      TimeUnit.MICROSECONDS.convert(OfferDecision.MAX_DEFERRAL);
+
   private final List<Witness> witnesses = new ArrayList<>();
 
   /** The keys of the last accepted witnesses, oldest first. Other keys are offered before them. */
@@ -51,6 +54,12 @@ final class WitnessQueue {
 
   /** The last offered witness, if the controller deferred it without a verdict on its class. */
   private @Nullable Witness untestedWitness;
+
+  /** Whether that offer was complete, so that no older witness needs the log. */
+  private boolean untestedComplete;
+
+  /** When {@code untestedWitness} was first deferred, without the controller's outages. */
+  private long deferredMicros;
 
   private long nextOfferMicros;
   private long nextIncompleteOfferMicros;
@@ -131,6 +140,7 @@ final class WitnessQueue {
 
   /** Excludes an outage of the controller from the time for which it may defer the class. */
   void addOutage(long startMicros, long endMicros) {
+    deferredMicros += endMicros - startMicros;
     if (!isPinned() && isRecentlyOffered(startMicros)) {
       firstOfferMicros += endMicros - startMicros;
     }
@@ -140,21 +150,50 @@ final class WitnessQueue {
     return witnesses.isEmpty() && retries.isEmpty();
   }
 
+  /** Returns the time from which the log must retain a horizon, or {@link Long#MAX_VALUE}. */
+  long getPinnedMicros(long horizonMicros, long monotonicMicros) {
+    long startMicros = getUntestedStartMicros();
+    if (isRecentlyOffered(monotonicMicros)) {
+      startMicros =
+          Math.min(
+              startMicros, untestedComplete ? getEarliestRetryMicros() : getEarliestStartMicros());
+    }
+    // A deferred witness needs only its own traces, not a horizon of related ones.
+    return isPinned() || startMicros == Long.MAX_VALUE ? startMicros : startMicros + horizonMicros;
+  }
+
   /**
-   * Returns the time from which an untested class needs the log, or {@link Long#MAX_VALUE}. A
-   * backlog of first offers can delay its next offer past the retention.
+   * Stops retaining a deferred witness from before {@code micros}, if it has waited for too long or
+   * {@code logHalfFull}. Returns whether it did.
    */
-  long getUntestedStartMicros() {
+  boolean expireDeferral(long micros, boolean logHalfFull, long monotonicMicros) {
+    if (getUntestedStartMicros() >= micros
+        || (!logHalfFull && monotonicMicros - deferredMicros <= MAX_DEFERRAL_MICROS)) {
+      return false;
+    }
+    untestedWitness = null;
+    untestedComplete = false;
+    firstOfferMicros = monotonicMicros - MIN_OFFER_MICROS - 1;
+    return true;
+  }
+
+  /** A backlog of first offers can delay an untested class's next offer past the retention. */
+  private long getUntestedStartMicros() {
     return untestedWitness != null && !witnesses.isEmpty()
         ? untestedWitness.startMicros()
         : Long.MAX_VALUE;
   }
 
   long getEarliestStartMicros() {
-    long earliestMicros = Long.MAX_VALUE;
+    long earliestMicros = getEarliestRetryMicros();
     for (Witness witness : witnesses) {
       earliestMicros = Math.min(earliestMicros, witness.startMicros());
     }
+    return earliestMicros;
+  }
+
+  private long getEarliestRetryMicros() {
+    long earliestMicros = Long.MAX_VALUE;
     for (Witness witness : retries.keySet()) {
       earliestMicros = Math.min(earliestMicros, witness.startMicros());
     }
@@ -205,7 +244,11 @@ final class WitnessQueue {
     boolean retained = decision.retained() && !retries.containsKey(offer.witness());
     firstOfferMicros =
         retained ? Long.MAX_VALUE : Math.min(firstOfferMicros, monotonicMicros - ageMicros);
-    untestedWitness = decision.untested() ? offer.witness() : null;
+    if (!offer.witness().equals(untestedWitness)) {
+      deferredMicros = monotonicMicros;
+    }
+    untestedWitness = decision.untested() || retained ? offer.witness() : null;
+    untestedComplete = untestedWitness != null && offer.complete();
     long retryMicros =
         monotonicMicros
             + TimeUnit.MILLISECONDS.toMicros(
@@ -274,6 +317,8 @@ final class WitnessQueue {
   void removeWitnessesBefore(long micros, long monotonicMicros) {
     if (!isRecentlyOffered(monotonicMicros)) {
       retries.keySet().removeIf(witness -> witness.startMicros() < micros);
+    }
+    if (untestedComplete || !isRecentlyOffered(monotonicMicros)) {
       witnesses.removeIf(
           witness -> witness.startMicros() < Math.min(micros, getUntestedStartMicros()));
     }

@@ -12,9 +12,12 @@ import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.MissingEvidence;
 import io.raceproof.protocol.witness.Signature;
 import io.raceproof.protocol.witness.Witness;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -39,6 +42,35 @@ class WitnessJudgeTest {
                 .toList())
         .map(Completeness::state)
         .containsOnly(Completeness.State.values());
+  }
+
+  @Test
+  void witnessIsNotComparedWithTheDefectsOfOtherKeys() {
+    AtomicInteger comparisonCount = new AtomicInteger();
+    List<WindowDefect> defects = new ArrayList<>();
+    for (long keyHash = 100; keyHash < 2600; keyHash++) {
+      Set<Long> ids =
+          new HashSet<>(Set.of(keyHash)) {
+            @Override
+            public boolean contains(Object id) {
+              comparisonCount.incrementAndGet();
+              return super.contains(id);
+            }
+          };
+      defects.add(
+          new WindowDefect(
+              new MissingEvidence(MissingEvidence.Cause.LATE_BATCH, keyHash, 1, 1, ""),
+              0,
+              30 * SECOND,
+              WindowDefect.Scope.KEYS,
+              ids,
+              false));
+    }
+    WitnessJudge judge = new WitnessJudge(new WindowView(new Coverage(0, 30 * SECOND, defects), 0));
+
+    assertThat(Stream.generate(this::createWitness).limit(1000).map(judge::judgeWitness))
+        .allMatch(result -> result.state() == Completeness.State.COMPLETE);
+    assertThat(comparisonCount).hasValue(0);
   }
 
   private WindowDefect createDefect() {

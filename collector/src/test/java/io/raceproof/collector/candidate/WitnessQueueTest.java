@@ -101,6 +101,29 @@ class WitnessQueueTest {
     assertThat(queue.isEmpty()).isTrue();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "100, false, 0, false",
+    "100, true, 0, true",
+    "400, false, 0, true",
+    "400, false, 200, false"
+  })
+  void deferralExpiresWithTimeOrSpaceButNotDuringAnOutage(
+      int seconds, boolean logHalfFull, int outageSeconds, boolean expectsExpiry) {
+    addWitness(RARE_KEY, 0);
+    queue.applyDecision(
+        queue.findOffer(judge, 0),
+        new OfferDecision(false, 0, true).markUntested(),
+        /* arrivedLate= */ false,
+        0);
+    queue.addOutage(0, outageSeconds * SECOND);
+
+    assertThat(queue.expireDeferral(SECOND, logHalfFull, seconds * SECOND))
+        .isEqualTo(expectsExpiry);
+    queue.removeWitnessesBefore(SECOND, seconds * SECOND);
+    assertThat(queue.isEmpty()).isEqualTo(expectsExpiry);
+  }
+
   @Test
   void rescheduledRetryIsOfferedBeforeItsWitnessExpires() {
     addWitness(RARE_KEY, 0);

@@ -3,10 +3,16 @@ package io.raceproof.collector.simulation;
 import static io.raceproof.collector.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.raceproof.collector.peer.PeerMessage;
+import io.raceproof.protocol.cluster.OfferDecision;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class RetentionTest {
+  private static final long RETENTION_MICROS = SimulatedCluster.SETTINGS.getRetentionMicros();
+
   private final Simulation simulation = new Simulation(1, Mutation.NONE);
   private final SimulatedCluster cluster = simulation.cluster;
 
@@ -22,6 +28,47 @@ class RetentionTest {
 
     assertThat(cluster.history.candidates)
         .anyMatch(candidate -> candidate.missingEvidence().isEmpty());
+  }
+
+  @Test
+  void recurringClassThatWaitsForAnAssemblyDoesNotLengthenAReplay() {
+    cluster.controller.setAccepting(false);
+    cluster.controller.setRetaining(true);
+    simulation.workload.recurring = true;
+    simulation.workload.racingEmitterCount = 1;
+    simulation.startRaces();
+    cluster.queue.runFor(240 * SECOND);
+
+    assertThat(measureReplayedMicros()).isLessThan(RETENTION_MICROS + 15 * SECOND);
+    cluster.controller.setAccepting(true);
+    cluster.queue.runFor(10 * SECOND);
+    assertThat(cluster.history.listCompleteKeyHashes()).isNotEmpty();
+  }
+
+  @Test
+  void classThatIsNeverAcceptedStopsRetainingTheLog() {
+    cluster.controller.setAccepting(false);
+    cluster.controller.setRetaining(true);
+    simulation.workload.startRace();
+    cluster.queue.runFor(TimeUnit.MICROSECONDS.convert(OfferDecision.MAX_DEFERRAL) + 10 * SECOND);
+
+    assertThat(measureReplayedMicros()).isLessThan(RETENTION_MICROS + 15 * SECOND);
+  }
+
+  @Test
+  void stalledJudgingDelaysNoAcknowledgementAndLosesNoWitness() {
+    cluster.collectors.forEach(collector -> collector.judgeDelayMicros = 2 * RETENTION_MICROS);
+    cluster.queue.runFor(2 * SECOND);
+    cluster.collectors.forEach(collector -> collector.judgeDelayMicros = 0);
+    simulation.workload.startRace();
+    cluster.queue.runFor(RETENTION_MICROS + 20 * SECOND);
+    List<History.SentBatch> batches = List.copyOf(cluster.history.batches.values());
+    cluster.queue.runFor(SECOND);
+
+    assertThat(batches).allMatch(History.SentBatch::isAcknowledged);
+    assertThat(cluster.history.candidates).isEmpty();
+    cluster.queue.runFor(3 * RETENTION_MICROS);
+    assertThat(cluster.history.listCompleteKeyHashes()).isNotEmpty();
   }
 
   @Test
@@ -79,5 +126,25 @@ class RetentionTest {
                             .anyMatch(collector -> collector.hasEverSynced(sent.batch)))
                 .count())
         .isZero();
+  }
+
+  /** Removes a collector, and returns the age of the oldest batch that the others read again. */
+  private long measureReplayedMicros() {
+    long failureMicros = cluster.queue.getNowMicros();
+    LongSummaryStatistics ages = new LongSummaryStatistics();
+    for (SimulatedCollector collector : cluster.collectors) {
+      collector.onMessageSent =
+          message -> {
+            if (message instanceof PeerMessage.ShuffleRequest request) {
+              request
+                  .receipts()
+                  .forEach(receipt -> ages.accept(failureMicros - receipt.receivedMicros()));
+            }
+          };
+    }
+    cluster.collectors.get(0).losePower();
+    cluster.queue.runFor(15 * SECOND);
+    assertThat(ages.getMax()).isGreaterThan(RETENTION_MICROS);
+    return ages.getMax();
   }
 }

@@ -28,6 +28,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One machine that runs the real {@link CollectorNode} on a simulated platform. */
@@ -51,6 +52,11 @@ final class SimulatedCollector implements CollectorRegistry, CandidateSink {
   long diskDelayMicros;
   long replayDelayMicros;
   long lookupDelayMicros;
+
+  /** The duration of each task that judges windows or witnesses. */
+  long judgeDelayMicros;
+
+  Consumer<PeerMessage> onMessageSent = message -> {};
 
   /** Delays every read of the log. */
   long readDelayMicros;
@@ -114,7 +120,8 @@ final class SimulatedCollector implements CollectorRegistry, CandidateSink {
           process.createWorker(
               () -> cluster.network.drawDelayMicros() + diskDelayMicros,
               getDisk()::takeWriteMicros);
-      case "analysis", "candidates", "seals", "views" -> process.createWorker(() -> 0, () -> 0);
+      case "analysis" -> process.createWorker(() -> 0, () -> 0);
+      case "candidates", "seals", "views" -> process.createWorker(() -> judgeDelayMicros, () -> 0);
       case "scrub" -> process.createWorker(() -> SCRUB_READ_MICROS + readDelayMicros, () -> 0);
       default ->
           process.createWorker(
@@ -207,6 +214,7 @@ final class SimulatedCollector implements CollectorRegistry, CandidateSink {
                   receiver, new PeerMessage.CopyReply(List.of(request.copyId()), true)));
       return;
     }
+    onMessageSent.accept(message);
     Member sender = member;
     PeerMessage delivered = transformMessage(message);
     SimulatedCollector target = cluster.getCollector(receiver.dataAddress());

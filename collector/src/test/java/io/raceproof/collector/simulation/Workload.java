@@ -23,6 +23,9 @@ final class Workload {
   /** An emitter that takes part in no race. */
   @Nullable SimulatedEmitter excludedEmitter;
 
+  /** Whether all races have one signature. */
+  boolean recurring;
+
   /** How long a race's requests continue after their writes. */
   long responseDelayMicros;
 
@@ -40,7 +43,7 @@ final class Workload {
 
   void startRace() {
     String key = "stock:" + races.size();
-    String endpoint = "POST /race" + races.size();
+    String endpoint = "POST /race" + (recurring ? 0 : races.size());
     races.add(
         new Race(
             TraceBuilder.getResource(key).hashKey(),

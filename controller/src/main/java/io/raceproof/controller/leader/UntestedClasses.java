@@ -2,6 +2,7 @@ package io.raceproof.controller.leader;
 
 import io.raceproof.protocol.cluster.ClusterMap;
 import io.raceproof.protocol.cluster.OfferBacklog;
+import io.raceproof.protocol.cluster.OfferDecision;
 import io.raceproof.protocol.witness.Signature;
 import io.raceproof.protocol.witness.Witness;
 import java.time.Duration;
@@ -61,7 +62,8 @@ final class UntestedClasses {
 
   /**
    * Counts the deferred classes that no collector has offered again. A collector of {@code map}
-   * that has a backlog may still hold any of them, except the dropped ones.
+   * that has a backlog may still hold any of them, except the dropped ones and those past {@link
+   * OfferDecision#MAX_DEFERRAL}.
    */
   void shedExpired(ClusterMap map, Instant now) {
     backlogsByIncarnation
@@ -76,7 +78,9 @@ final class UntestedClasses {
         .removeIf(
             entry ->
                 cutoff.isAfter(entry.getValue())
-                    && (offersAreTimely || droppedClasses.contains(entry.getKey())));
+                    && (offersAreTimely
+                        || droppedClasses.contains(entry.getKey())
+                        || cutoff.minus(OfferDecision.MAX_DEFERRAL).isAfter(entry.getValue())));
     droppedClasses.retainAll(retryTimes.keySet());
     shedCount += previousCount - retryTimes.size();
   }

@@ -139,8 +139,29 @@ class BacklogTest {
   @Test
   void classesBehindTheBacklogOfACollectorAreDeferredUntilItFails() throws IOException {
     sink.offerWitnesses(offers);
+    reportBacklog(new OfferBacklog(0, true), 60);
+    reportBacklog(new OfferBacklog(7, false), 60);
+    assertThat(getQueue().shed()).isZero();
+    assertThat(getQueue().deferred()).isEqualTo(CLASS_COUNT - 128 + 7);
+
+    leader.advanceSeconds(30);
+
+    assertThat(getQueue().shed()).isEqualTo(CLASS_COUNT - 128);
+    assertThat(getQueue().deferred()).isZero();
+  }
+
+  @Test
+  void classesPastTheMaximumDeferralAreShedDuringABacklog() throws IOException {
+    sink.offerWitnesses(offers);
+
+    reportBacklog(new OfferBacklog(0, true), OfferDecision.MAX_DEFERRAL.toSeconds() + 30);
+
+    assertThat(getQueue().shed()).isEqualTo(CLASS_COUNT - 128);
+  }
+
+  private void reportBacklog(OfferBacklog backlog, long seconds) throws IOException {
     Member collector = new Member("c", 1, Set.of(Role.COLLECTOR), "c", "http://c", "c:1");
-    for (int second = 0; second < 120; second++) {
+    for (int second = 0; second < seconds; second++) {
       leader
           .getService(CollectorRegistry.class)
           .sendHeartbeat(
@@ -152,22 +173,10 @@ class BacklogTest {
                   List.of(),
                   List.of(),
                   List.of(),
-                  new CollectorHealth(
-                      Map.of(),
-                      0,
-                      second < 60 ? new OfferBacklog(0, true) : new OfferBacklog(7, false),
-                      false,
-                      false),
+                  new CollectorHealth(Map.of(), 0, backlog, false, false),
                   null));
       leader.advanceSeconds(1);
     }
-    assertThat(getQueue().shed()).isZero();
-    assertThat(getQueue().deferred()).isEqualTo(CLASS_COUNT - 128 + 7);
-
-    leader.advanceSeconds(30);
-
-    assertThat(getQueue().shed()).isEqualTo(CLASS_COUNT - 128);
-    assertThat(getQueue().deferred()).isZero();
   }
 
   @Test

@@ -12,7 +12,7 @@ import java.time.Duration;
  * @param classAgeMillis the time since any collector first offered the class to this leader
  * @param obsolete whether the witness, like every earlier one, precedes the deletion of its finding
  * @param untested whether the class has no verdict, so that the collector must keep this witness
- *     until its next offer of the class, however late that is
+ *     until its next offer of the class, for up to {@link #MAX_DEFERRAL}
  */
 public record OfferDecision(
     boolean accepted,
@@ -21,6 +21,12 @@ public record OfferDecision(
     long classAgeMillis,
     boolean obsolete,
     boolean untested) {
+  /**
+   * How long a deferred witness retains the logs, all of which a map change reads. After it, the
+   * class counts as shed unless it has recurred.
+   */
+  public static final Duration MAX_DEFERRAL = Duration.ofMinutes(5);
+
   public OfferDecision(boolean accepted, long retryAfterMillis, boolean retained) {
     this(accepted, retryAfterMillis, retained, 0, false, false);
   }
