@@ -47,7 +47,8 @@
     <!-- Reproducible jars keep a service's build digest stable across rebuilds. -->
     <project.build.outputTimestamp>2027-01-01T00:00:00Z</project.build.outputTimestamp>
     <errorprone.options>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/target/generated-.*</errorprone.options>
-    <argLine>-Xmx2g --add-opens java.base/jdk.internal.misc=ALL-UNNAMED</argLine>
+    <argLine>"@${maven.multiModuleProjectDirectory}/test-support/jvm.options"</argLine>
+    <output.subdirectory>target</output.subdirectory>
   </properties>
 
   <dependencyManagement>
@@ -326,6 +327,7 @@
   </dependencies>
 
   <build>
+    <directory>${project.basedir}/${output.subdirectory}</directory>
     <finalName>${project.artifactId}</finalName>
     <pluginManagement>
       <plugins>
