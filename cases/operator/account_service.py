@@ -4,6 +4,7 @@ import pathlib
 import subprocess
 
 from harness import LOOPBACK, require, wait_until
+from stores import START_STORE
 
 
 def use_account_server(cluster):
@@ -14,13 +15,11 @@ def use_account_server(cluster):
 
 def start_mariadb(cluster, driver, row_count):
     """Starts a server with `row_count` accounts, adds it to the catalog, and returns a function that runs SQL on it."""
-    options = ["--no-defaults", f"--datadir={cluster.directory}/mariadb", f"--tmpdir={cluster.directory}", "--user=root"]
-    subprocess.run(["mariadb-install-db", *options], check=True, capture_output=True)
     port = cluster.base_port + 42
-    cluster.launch_process("mariadb", ["/usr/sbin/mariadbd", *options, f"--port={port}", f"--bind-address={LOOPBACK}", f"--socket={cluster.directory}/socket", "--skip-name-resolve"])
+    cluster.launch_process("mariadb", [START_STORE, "mariadb", port, "mariadb"])
 
     def run_sql(text):
-        return subprocess.run(["mariadb", "--no-defaults", "-N", f"--socket={cluster.directory}/socket", "-e", text], capture_output=True, text=True).stdout.strip()
+        return subprocess.run(["mariadb", "--no-defaults", "-N", f"-h{LOOPBACK}", f"-P{port}", "-uroot", "-e", text], capture_output=True, text=True).stdout.strip()
     require(wait_until(lambda: run_sql("SELECT 1"), 60), "MariaDB did not start")
     schema = "CREATE TABLE account (id BIGINT PRIMARY KEY, balance BIGINT NOT NULL);"
     run_sql(f"CREATE DATABASE shop; CREATE USER shop; GRANT ALL ON shop.* TO shop; USE shop; {schema} INSERT INTO account SELECT seq, 100 FROM seq_1_to_{row_count}")

@@ -9,20 +9,15 @@ import com.woodvale.util.Address;
 import com.woodvale.util.Document;
 import com.woodvale.util.Http;
 import com.woodvale.util.Threads;
-import java.io.File;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * One host's share of a fleet's processes. {@link #stopProcesses} may be called from any thread.
@@ -45,21 +40,15 @@ public final class Deployment {
       throws IOException {
     String host = topology.hosts().get(hostIndex);
     for (Address shard : selectLocal(topology.redisShards(), host)) {
-      processes.startProcess(
-          "redis-" + shard.port(),
-          List.of(
-              findRedisProgram(),
-              "--bind",
-              topology.getBindHost(shard),
-              "--port",
-              Integer.toString(shard.port()),
-              "--protected-mode",
-              "no",
-              "--save",
-              "",
-              "--maxclients",
-              "60000"),
-          Map.of());
+      processes.startStore(
+          "redis",
+          shard.port(),
+          "--bind",
+          topology.getBindHost(shard),
+          "--protected-mode",
+          "no",
+          "--maxclients",
+          60_000);
     }
     for (Address gateway : selectLocal(topology.gateways(), host)) {
       processes.startProcess(
@@ -75,7 +64,7 @@ public final class Deployment {
     }
     Optional<Address> broker = topology.findBroker();
     if (broker.isPresent()) {
-      RabbitServer.startServer(broker.get(), processes, this::waitUntilListening);
+      startRabbitmq(broker.get());
     }
     List<Address> listeners = new ArrayList<>(topology.gateways());
     for (int processIndex = 0;
@@ -95,6 +84,15 @@ public final class Deployment {
       }
     }
     selectLocal(listeners, host).forEach(this::waitUntilListening);
+  }
+
+  private void startRabbitmq(Address broker) throws IOException {
+    Address portMapper = new Address(broker.host(), broker.port() + 2);
+    processes.startStore("epmd", portMapper.port());
+    waitUntilListening(portMapper);
+    processes.startStore(
+        "rabbitmq", broker.port(), "rabbitmq", broker.port() + 1, portMapper.port());
+    waitUntilListening(broker);
   }
 
   static String formatPodName(String processName, Address instance) {
@@ -152,12 +150,5 @@ public final class Deployment {
 
   private static List<Address> selectLocal(List<Address> addresses, String host) {
     return addresses.stream().filter(address -> address.host().equals(host)).toList();
-  }
-
-  private static String findRedisProgram() {
-    boolean hasValkey =
-        Stream.of(System.getenv().getOrDefault("PATH", "").split(File.pathSeparator, -1))
-            .anyMatch(directory -> Files.isExecutable(Path.of(directory, "valkey-server")));
-    return hasValkey ? "valkey-server" : "redis-server";
   }
 }

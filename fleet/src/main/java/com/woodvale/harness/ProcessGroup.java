@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * The processes of one data directory. Thread-safe; nothing starts after {@link #stopAll}.
@@ -48,6 +49,19 @@ final class ProcessGroup {
         process.pid() + " " + getStartMillis(process.toHandle()) + " " + name + "\n",
         StandardOpenOption.CREATE,
         StandardOpenOption.APPEND);
+  }
+
+  /**
+   * Starts a server with the script that the system property {@code woodvale.start-store} names.
+   */
+  void startStore(String store, int port, Object... arguments) throws IOException {
+    Path script = Path.of(System.getProperty("woodvale.start-store", "bin/lib/start-store"));
+    startProcess(
+        store + "-" + port,
+        Stream.concat(Stream.of(script.toAbsolutePath(), store, port), Stream.of(arguments))
+            .map(Object::toString)
+            .toList(),
+        Map.of());
   }
 
   /** Throws if a process that this object started has exited. */

@@ -42,7 +42,7 @@ class CoverageIT extends ServiceFixture {
 
   @Test
   void statusSaysWhetherTheServiceIsWatched() throws Exception {
-    startProcess("redis", "redis-server", "--bind", "127.0.0.1", "--port", redisPort, "--save", "");
+    startStore("redis", redisPort);
     Path configuration = writeConfiguration("cluster", Map.of());
     startCluster(configuration);
     waitForProblem(ServiceCoverage.Cause.NO_AGENT);
@@ -64,7 +64,7 @@ class CoverageIT extends ServiceFixture {
 
   @Test
   void healthyOrRestartedClusterShowsNoMissingEvidence() throws Exception {
-    startProcess("redis", "redis-server", "--bind", "127.0.0.1", "--port", redisPort, "--save", "");
+    startStore("redis", redisPort);
     Path configuration = writeConfiguration("cluster", Map.of());
     startService(configuration);
     waitUntilWatched();
@@ -96,7 +96,7 @@ class CoverageIT extends ServiceFixture {
 
   @Test
   void statusAndWebUiNameAKeyWithAnUnrecordedWriter() throws Exception {
-    startProcess("redis", "redis-server", "--bind", "127.0.0.1", "--port", redisPort, "--save", "");
+    startStore("redis", redisPort);
     startService(writeConfiguration("cluster", Map.of()));
 
     awaitWhileRunning()
@@ -144,7 +144,7 @@ class CoverageIT extends ServiceFixture {
 
   @Test
   void waitFailsWithTheLogOfAServerThatExits() throws IOException {
-    startProcess("redis", "redis-server", "--no-such-option");
+    startStore("redis", redisPort, "--no-such-option");
 
     assertThatThrownBy(() -> waitForPort(redisPort)).hasMessageContaining("no-such-option");
   }

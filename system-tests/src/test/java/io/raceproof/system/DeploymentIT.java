@@ -52,7 +52,7 @@ class DeploymentIT extends ServiceFixture {
   void provesRacesThatOccurredBeforeTheirDeclarationOrReader() throws Exception {
     infrastructure = DeployedShop.startServer(infrastructurePort, this::serveInfrastructure);
     Path configuration = writeCatalog(List.of());
-    startProcess("redis", "redis-server", "--bind", "127.0.0.1", "--port", redisPort, "--save", "");
+    startStore("redis", redisPort);
 
     startService(configuration);
     startInstrumented("ledger", listArguments("ledger", ledgerPort, redisPort));

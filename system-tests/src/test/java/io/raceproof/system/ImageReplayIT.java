@@ -62,7 +62,7 @@ class ImageReplayIT extends ServiceFixture {
     layout.setTag("current", layout.getManifest("v1"));
     Path configuration = writeCatalog();
     Files.writeString(directory.resolve("redis-port"), Integer.toString(redisPort));
-    startProcess("redis", "redis-server", "--bind", "127.0.0.1", "--port", redisPort, "--save", "");
+    startStore("redis", redisPort);
     startCluster(configuration);
     startInstrumented("stock", listArguments("v1", servicePort, "shop/stock@" + stable));
     startInstrumented("stock", listArguments("v2", canaryPort, "mirror.example.com:5000/stock:v2"));

@@ -196,6 +196,11 @@ public abstract class ServiceFixture {
     return process;
   }
 
+  /** Starts a server of {@code bin/lib/start-store}, which must run until the test ends. */
+  protected final void startStore(String store, int port, Object... arguments) throws IOException {
+    startProcess(store + "-" + port, LocalServers.buildStoreCommand(store, port, arguments));
+  }
+
   /** Returns the exit status. */
   protected final int runProcess(String name, Object... words) throws IOException {
     return Commands.awaitExit(

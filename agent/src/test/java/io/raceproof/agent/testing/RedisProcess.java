@@ -23,13 +23,8 @@ public final class RedisProcess implements AutoCloseable {
     List<String> command =
         new ArrayList<>(
             List.of(
-                "sh",
-                "-c",
-                "exec \"$(command -v redis-server || command -v valkey-server)\" \"$@\"",
-                "sh",
-                "--bind",
-                "127.0.0.1",
-                "--port",
+                Path.of(System.getProperty("raceproof.root"), "bin/lib/start-store").toString(),
+                "redis",
                 Integer.toString(port),
                 "--requirepass",
                 PASSWORD));

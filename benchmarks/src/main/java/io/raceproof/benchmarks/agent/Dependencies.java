@@ -9,6 +9,7 @@ import io.raceproof.protocol.clock.CausalContext;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.server.rpc.Polling;
+import io.raceproof.system.LocalServers;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -45,16 +46,8 @@ final class Dependencies implements AutoCloseable {
   static ServerProcess startRedis() throws IOException, InterruptedException {
     return new ServerProcess(
         port ->
-            List.of(
-                System.getProperty("raceproof.redis.server", "redis-server"),
-                "--bind",
-                "127.0.0.1",
-                "--port",
-                port,
-                "--save",
-                "",
-                "--loglevel",
-                "warning"));
+            LocalServers.buildStoreCommand(
+                "redis", Integer.parseInt(port), "--loglevel", "warning"));
   }
 
   int getHttpPort() {

@@ -30,15 +30,12 @@ final class StackServers {
       return "mongodb://127.0.0.1:" + server.getPort();
     }
     if (stack == Stack.KAFKA) {
-      String classPath = System.getProperty("java.class.path");
-      LocalServers.KafkaCommands commands =
-          LocalServers.configureKafka(processes.getDirectory(), port, "num.partitions=2");
-      Process formatter = processes.startProcess("format", classPath, commands.format());
-      processes.waitUntilReady(() -> !formatter.isAlive());
-      processes.startProcess("kafka", classPath, commands.start());
+      processes.startCommand(
+          "kafka", LocalServers.buildKafkaCommand(processes.getDirectory(), port, 2));
       processes.waitUntilReady(() -> ServerProcess.isListening(port));
     } else if (stack == Stack.RABBITMQ) {
-      processes.startCommand("epmd", LocalServers.buildEpmdCommand(port));
+      processes.startCommand(
+          "epmd", LocalServers.buildStoreCommand("epmd", LocalServers.getEpmdPort(port)));
       processes.waitUntilReady(() -> ServerProcess.isListening(LocalServers.getEpmdPort(port)));
       Process script =
           processes.startCommand(

@@ -8,6 +8,7 @@ import io.raceproof.faulttest.history.History;
 import io.raceproof.faulttest.history.Micros;
 import io.raceproof.faulttest.history.Recorder;
 import io.raceproof.protocol.json.Json;
+import io.raceproof.system.LocalServers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,10 +50,7 @@ public final class RaceDriver implements AutoCloseable {
     redis =
         Commands.startProcess(
             Commands.buildProcess(
-                    "sh",
-                    "-c",
-                    "exec \"$(command -v valkey-server || command -v redis-server)\" --save '' --port "
-                        + ServiceDefinition.REDIS_PORT)
+                    LocalServers.buildStoreCommand("redis", ServiceDefinition.REDIS_PORT))
                 .directory(directory.toFile()),
             directory.resolve("redis.log"));
     instances =

@@ -46,7 +46,7 @@ abstract class BrokerContract extends ServiceFixture {
   @Test
   void reproducesEveryBugAndNoTwin() throws Exception {
     startBroker();
-    startProcess("redis", "redis-server", "--bind", "127.0.0.1", "--port", redisPort, "--save", "");
+    startStore("redis", redisPort);
     startService(writeConfiguration("cluster", Map.of()));
     sendTraffic();
     checkStoredEvents();

@@ -11,8 +11,6 @@ class KafkaReplayIT extends BrokerContract {
 
   @Override
   void startBroker() throws IOException {
-    LocalServers.KafkaCommands commands = LocalServers.configureKafka(directory, brokerPort, "");
-    runProcess("kafka", JAVA, "-cp", CLASS_PATH, commands.format());
-    startProcess("kafka", JAVA, "-cp", CLASS_PATH, commands.start());
+    startProcess("kafka", LocalServers.buildKafkaCommand(directory, brokerPort, 1));
   }
 }

@@ -16,7 +16,7 @@ class RabbitReplayIT extends BrokerContract {
     assumeTrue(
         runProcess("rabbitmq", "sh", "-c", "command -v rabbitmq-server") == 0,
         "rabbitmq-server is not on PATH");
-    startProcess("epmd", LocalServers.buildEpmdCommand(brokerPort));
+    startStore("epmd", LocalServers.getEpmdPort(brokerPort));
     waitForPort(LocalServers.getEpmdPort(brokerPort));
     startProcess("rabbitmq", LocalServers.buildRabbitCommand(directory, brokerPort));
   }

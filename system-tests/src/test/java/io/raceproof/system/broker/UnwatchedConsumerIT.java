@@ -32,10 +32,8 @@ class UnwatchedConsumerIT extends ServiceFixture {
 
   @Test
   void raceBetweenTheCheckAndTheConsumersWriteIsReproduced() throws IOException {
-    LocalServers.KafkaCommands commands = LocalServers.configureKafka(directory, brokerPort, "");
-    runProcess("kafka", JAVA, "-cp", CLASS_PATH, commands.format());
-    startProcess("kafka", JAVA, "-cp", CLASS_PATH, commands.start());
-    startProcess("redis", "redis-server", "--bind", "127.0.0.1", "--port", redisPort, "--save", "");
+    startProcess("kafka", LocalServers.buildKafkaCommand(directory, brokerPort, 1));
+    startStore("redis", redisPort);
     startService(writeConfiguration("cluster", Map.of(), List.of(QueuedShop.TOPIC)));
 
     try (KafkaConsumer<String, String> consumer =

@@ -36,7 +36,7 @@ class FidelityIT extends ServiceFixture {
 
   @Test
   void leavesBothScenariosUndecided() throws IOException {
-    startProcess("redis", "redis-server", "--bind", "127.0.0.1", "--port", redisPort, "--save", "");
+    startStore("redis", redisPort);
     waitForPort(redisPort);
     try (Jedis redis = new Jedis("127.0.0.1", redisPort, 0)) {
       redis.set(FlagScenarios.FLAG, "on");

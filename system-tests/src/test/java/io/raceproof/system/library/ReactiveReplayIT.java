@@ -87,7 +87,7 @@ class ReactiveReplayIT extends ServiceFixture {
 
   @Test
   void provesEveryBugAndReportsNoTwin() throws Exception {
-    startProcess("redis", "redis-server", "--bind", "127.0.0.1", "--port", redisPort, "--save", "");
+    startStore("redis", redisPort);
     waitForPort(redisPort);
     startServices(
         Map.of(

@@ -33,7 +33,7 @@ abstract class ScenarioContract extends ServiceFixture {
 
   @Test
   void reproducesEveryBugAndNoTwin() throws Exception {
-    startProcess("redis", "redis-server", "--bind", "127.0.0.1", "--port", redisPort, "--save", "");
+    startStore("redis", redisPort);
     waitForPort(redisPort);
     startServices();
 

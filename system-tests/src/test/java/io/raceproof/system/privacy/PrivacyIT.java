@@ -79,8 +79,7 @@ class PrivacyIT extends ServiceFixture {
     HttpServer webhook = startWebhook();
     try (StoreSet production = SqlFixture.createStores(directory)) {
       databaseUrl = LocalServers.startDatabase(production, "postgresql");
-      startProcess(
-          "redis", "redis-server", "--bind", "127.0.0.1", "--port", redisPort, "--save", "");
+      startStore("redis", redisPort);
       Path configuration =
           writeConfiguration(
               "cluster",

@@ -22,7 +22,7 @@ class CopiedContextIT extends VerdictFixture {
 
   @Test
   void raceBetweenTheCopiesIsConfirmed() throws IOException {
-    startProcess("redis", "redis-server", "--bind", "127.0.0.1", "--port", redisPort, "--save", "");
+    startStore("redis", redisPort);
     startService(writeConfiguration("cluster", Map.of()));
     startInstrumented("scenarios", listArguments(siblingPort));
     waitForPort(siblingPort);

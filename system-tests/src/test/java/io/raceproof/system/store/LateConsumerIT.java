@@ -37,8 +37,7 @@ class LateConsumerIT extends VerdictFixture {
   }
 
   private void raceWithSandboxDelay(Duration delay, List<String> scenarios) throws Exception {
-    startProcess(
-        "redis", "redis-server", "--bind", "127.0.0.1", "--port", servicePort + 1, "--save", "");
+    startStore("redis", servicePort + 1);
     waitForPort(servicePort + 1);
     try (Jedis redis = new Jedis("127.0.0.1", servicePort + 1)) {
       for (String scenario : scenarios) {

@@ -117,13 +117,12 @@ class RedisTopologyIT extends VerdictFixture {
     Path serverDirectory = Files.createDirectory(directory.resolve("redis" + port));
     Path file =
         Files.write(
-            serverDirectory.resolve("redis.conf"),
-            List.of("bind " + HOST, "port " + port, "dir " + serverDirectory, settings));
-    startProcess(
-        "redis",
-        "redis-server",
-        file,
-        settings.startsWith("sentinel") ? List.of("--sentinel") : List.of());
+            serverDirectory.resolve("redis.conf"), List.of("dir " + serverDirectory, settings));
+    if (settings.startsWith("sentinel")) {
+      startStore("sentinel", port, file);
+    } else {
+      startStore("redis", port, "--include", file);
+    }
     waitForPort(port);
     return new Jedis(HOST, port);
   }

@@ -65,8 +65,7 @@ class SeedVerdictIT extends VerdictFixture {
   @Test
   void decidesOnlyWhatTheRecordingSupports() throws Exception {
     Path noScripts = Files.createDirectory(directory.resolve("servers"));
-    startProcess(
-        "redis", "redis-server", "--bind", "127.0.0.1", "--port", servicePort + 1, "--save", "");
+    startStore("redis", servicePort + 1);
     waitForPort(servicePort + 1);
     try (StoreSet postgresql = SqlFixture.createStores(noScripts);
         StoreSet mariadb = SqlFixture.createStores(noScripts);

@@ -96,7 +96,7 @@ class SlicedCheckoutIT extends ServiceFixture {
   }
 
   private Path startShop(Consumer<Map<String, Object>> catalogEdit) throws IOException {
-    startProcess("redis", "redis-server", "--bind", "127.0.0.1", "--port", redisPort, "--save", "");
+    startStore("redis", redisPort);
     waitForPort(redisPort);
     try (Jedis redis = new Jedis("127.0.0.1", redisPort)) {
       redis.set("price", "1999");

@@ -1,12 +1,10 @@
 package io.raceproof.system.store;
 
 import static io.raceproof.stores.sql.server.ServerProcess.findProgram;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import com.example.deployed.SqlTopologies;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -20,9 +18,6 @@ import org.junit.jupiter.api.Test;
 
 /** A primary, its replica and a pooler are one store for a user without special privileges. */
 class SqlTopologyIT extends VerdictFixture {
-  /** PostgreSQL and PgBouncer refuse to run as root. */
-  private static final List<String> UNPRIVILEGED = List.of("unshare", "--user", "--map-user=65534");
-
   private final List<String> bugs = new ArrayList<>();
   private final List<String> scenarioArguments = new ArrayList<>();
 
@@ -33,7 +28,11 @@ class SqlTopologyIT extends VerdictFixture {
     if (findProgram("pgbouncer").isPresent()) {
       addScenario(
           "pooler", formatUrl("postgresql", 3, "shop_alias"), formatUrl("postgresql", 1, "shop"));
-      startPooler();
+      startStore(
+          "pgbouncer",
+          servicePort + 3,
+          directory.resolve("pooler"),
+          "shop_alias = host=127.0.0.1 user=app dbname=shop port=" + (servicePort + 1));
     }
     List<String> tables =
         Stream.concat(bugs.stream(), bugs.stream().map(bug -> bug + "_fixed")).toList();
@@ -77,84 +76,24 @@ class SqlTopologyIT extends VerdictFixture {
   }
 
   private void startPostgresql(List<String> statements) throws IOException, SQLException {
-    Path programs = findProgram("postgres").orElseThrow().toRealPath().getParent();
-    runProgram(
-        UNPRIVILEGED,
-        programs.resolve("initdb"),
-        "--auth=trust",
-        "--username=root",
-        "--no-sync",
-        directory.resolve("data1"));
-    startPostgresServer(programs, 1);
+    startStore("postgresql", servicePort + 1, directory.resolve("primary"), "root");
     executeStatements(formatUrl("postgresql", 1, "postgres"), List.of("CREATE DATABASE shop"));
     executeStatements(formatUrl("postgresql", 1, "shop"), statements);
-    runProgram(
-        programs.resolve("pg_basebackup"),
-        "--host=127.0.0.1",
-        "--port=" + (servicePort + 1),
-        "--username=root",
-        "--checkpoint=fast",
-        "--no-sync",
-        "--write-recovery-conf",
-        "--pgdata=" + directory.resolve("data2"));
-    startPostgresServer(programs, 2);
+    startStore(
+        "postgresql-standby",
+        servicePort + 2,
+        directory.resolve("standby"),
+        "root",
+        servicePort + 1);
     executeStatements(formatUrl("postgresql", 2, "shop"), List.of());
-  }
-
-  private void startPostgresServer(Path programs, int portOffset) throws IOException {
-    startProcess(
-        "sql",
-        UNPRIVILEGED,
-        programs.resolve("postgres"),
-        "-D",
-        directory.resolve("data" + portOffset),
-        "--port=" + (servicePort + portOffset),
-        "--unix_socket_directories=",
-        "--fsync=off",
-        "--dynamic_shared_memory_type=mmap");
-  }
-
-  private void startPooler() throws IOException {
-    Path file =
-        Files.write(
-            directory.resolve("pgbouncer.ini"),
-            List.of(
-                "[databases]",
-                "shop_alias = host=127.0.0.1 user=app dbname=shop port=" + (servicePort + 1),
-                "[pgbouncer]",
-                "listen_addr = 127.0.0.1",
-                "listen_port = " + (servicePort + 3),
-                "unix_socket_dir =",
-                "auth_type = any",
-                "pool_mode = transaction",
-                "ignore_startup_parameters = extra_float_digits"));
-    startProcess("sql", UNPRIVILEGED, findProgram("pgbouncer").orElseThrow(), file);
   }
 
   private void startMariadb(List<String> statements) throws IOException, SQLException {
     for (int portOffset : List.of(4, 5)) {
-      List<String> options =
-          List.of(
-              "--no-defaults",
-              "--datadir=" + directory.resolve("data" + portOffset),
-              // A starting server deletes every temporary table in its tmpdir.
-              "--tmpdir=" + directory.resolve("data" + portOffset),
-              "--innodb-log-file-size=8M",
-              "--innodb-use-native-aio=0");
-      runProgram(
-          UNPRIVILEGED,
-          findProgram("mariadb-install-db").orElseThrow(),
-          options,
-          "--skip-test-db",
-          "--auth-root-authentication-method=normal");
-      startProcess(
-          "sql",
-          UNPRIVILEGED,
-          findProgram("mariadbd").orElseThrow(),
-          options,
-          "--bind-address=127.0.0.1",
-          "--port=" + (servicePort + portOffset),
-          "--socket=socket",
+      startStore(
+          "mariadb",
+          servicePort + portOffset,
+          directory.resolve("data" + portOffset),
           "--server-id=" + portOffset,
           portOffset == 4 ? "--log-bin" : "--read-only");
     }
@@ -168,10 +107,6 @@ class SqlTopologyIT extends VerdictFixture {
                 + (servicePort + 4),
             "START SLAVE",
             "SELECT master_gtid_wait('0-4-" + (statements.size() + 1) + "', 60)"));
-  }
-
-  private void runProgram(Object... words) throws IOException {
-    assertThat(runProcess("sql", words)).as("see %s", directory.resolve("sql.log")).isZero();
   }
 
   private void executeStatements(String url, List<String> statements) throws SQLException {

@@ -34,7 +34,7 @@ class UnwatchedHopIT extends VerdictFixture {
   @BeforeEach
   void startServers() throws IOException {
     hop = new UnwatchedHop(hopPort, servicePort);
-    startProcess("redis", "redis-server", "--bind", "127.0.0.1", "--port", redisPort, "--save", "");
+    startStore("redis", redisPort);
     waitForPort(redisPort);
     startService(writeConfiguration("cluster", Map.of()));
   }

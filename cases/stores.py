@@ -1,0 +1,11 @@
+"""The commands that start stores, and PostgreSQL's client programs. Each harness links to this file."""
+import shutil
+from pathlib import Path
+
+START_STORE = Path(__file__).resolve().parents[1] / "bin/lib/start-store"
+
+
+def find_postgres_program(name):
+    """Prefers the program beside the server to Debian's wrapper on PATH, which starts Perl first."""
+    initdb = shutil.which("initdb") or max(Path("/usr/lib/postgresql").glob("*/bin/initdb"))
+    return Path(initdb).resolve().with_name(name)
