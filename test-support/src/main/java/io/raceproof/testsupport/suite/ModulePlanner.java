@@ -40,11 +40,14 @@ final class ModulePlanner {
         continue;
       }
       SortedSet<String> scopes = new TreeSet<>(listInnerScopes(className, separateScopes));
-      if (scopes.isEmpty() && !separateScopes.contains(className) && !isIntegrationTest(className)) {
+      if (scopes.isEmpty()
+          && !separateScopes.contains(className)
+          && !isIntegrationTest(className)) {
         sharedClassNames.add(className);
         continue;
       }
-      scopes.add(className);
+      // The class's own JVM runs whatever no other does, whichever name its engine gives a test.
+      selections.put(className, new Selection(List.of(className), "", List.copyOf(scopes)));
       for (String scope : scopes) {
         selections.put(
             scope, new Selection(List.of(className), scope, listInnerScopes(scope, scopes)));

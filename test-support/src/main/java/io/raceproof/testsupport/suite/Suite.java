@@ -36,7 +36,8 @@ public final class Suite {
   public static void main(String[] arguments) throws IOException, InterruptedException {
     Runtime.getRuntime()
         .addShutdownHook(
-            new Thread(() -> ProcessHandle.current().descendants().forEach(ProcessHandle::destroy)));
+            new Thread(
+                () -> ProcessHandle.current().descendants().forEach(ProcessHandle::destroy)));
     Suite suite = new Suite(Path.of(arguments[0]), Path.of(arguments[1]));
     System.exit(suite.runJobs(Integer.parseInt(arguments[2])) ? 0 : 1);
   }
@@ -63,17 +64,20 @@ public final class Suite {
           new Job(script, cost, root, List.of(root.resolve(script).toString()), Optional.empty()));
     }
     for (BuiltModule module : BuiltModule.listModules(root)) {
-      for (Selection selection :
-          ModulePlanner.divideTests(module.listTestClasses(), costs.keySet()).values()) {
-        jobs.add(createTestJob(module, selection));
+      for (var entry : ModulePlanner.divideTests(module.listTestClasses(), costs.keySet()).entrySet()) {
+        String name = entry.getKey().isEmpty() ? module.name() : entry.getKey();
+        jobs.add(createTestJob(name, module, entry.getValue()));
       }
+    }
+    if (jobs.stream().map(job -> Job.toFileName(job.name(), "log")).distinct().count()
+        < jobs.size()) {
+      throw new IllegalStateException("two modules have test classes with the same qualified name");
     }
     return jobs;
   }
 
-  private Job createTestJob(BuiltModule module, Selection selection) throws IOException {
+  private Job createTestJob(String name, BuiltModule module, Selection selection) throws IOException {
     boolean isIntegrationTest = ModulePlanner.isIntegrationTest(selection.classNames().get(0));
-    String name = selection.scope().isEmpty() ? module.name() : selection.scope();
     String classPath = module.getClassPath(isIntegrationTest);
     Path countsFile = logDirectory.resolve(Job.toFileName(name, "counts"));
     List<String> command =
