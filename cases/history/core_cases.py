@@ -1,6 +1,6 @@
-"""Cases of the second core tester. They use the harness of repro/history."""
+"""Faults of emitters, collectors and controllers. Importing this module registers its cases."""
 import time
-from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
+from signal import SIGCONT, SIGKILL, SIGSTOP
 
 from cases import *
 from cases import expect_within, register_case

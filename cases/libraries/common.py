@@ -4,7 +4,7 @@ from functools import cached_property
 from pathlib import Path
 import harness
 from decoding import read_decoded
-from stores import START_STORE
+from support.stores import START_STORE
 
 PRODUCT = Path(os.environ["PRODUCT"])
 

@@ -4,7 +4,7 @@ import pathlib
 import subprocess
 
 from harness import LOOPBACK, require, wait_until
-from stores import START_STORE
+from support.stores import START_STORE
 
 
 def use_account_server(cluster):

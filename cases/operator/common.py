@@ -1,8 +1,7 @@
 """The registry of cases, and the steps that several cases share."""
-import shutil
 import subprocess
 
-from harness import require, wait_until
+from harness import require, start_thread, wait_until
 
 CASES = {}
 
@@ -21,3 +20,12 @@ def store_candidates(cluster, blob_count):
 
 def copy_tree(source, target):
     subprocess.run(["cp", "-a", source, target], check=True)
+
+
+def send_deposits(cluster, names):
+    """Sends two concurrent deposits to the instances `names`, and returns the balance."""
+    key_id = next(cluster.key_ids)
+    cluster.call_redis(f"SET balancegg:{key_id} 100")
+    for thread in [start_thread(cluster.send_request, cluster.instances[name][0], "POST", f"/depositgg/{key_id}", amount) for name, amount in zip(names, ("7", "30"))]:
+        thread.join()
+    return cluster.call_redis(f"GET balancegg:{key_id}")

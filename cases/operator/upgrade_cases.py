@@ -9,7 +9,7 @@ import subprocess
 import time
 import zlib
 
-from common import register_case
+from common import register_case, send_deposits
 from harness import LOOPBACK, decode_bundle, require, start_thread, wait_until
 
 
@@ -274,15 +274,9 @@ def run_replay_exposes_data(cluster, control):
 @register_case
 def run_local_lock_is_fixed(cluster, control):
     """Deploys an in-process lock to two instances after a race within one. Control: the reported race spans both instances."""
-    def send_deposits(names):
-        key_id = next(cluster.key_ids)
-        cluster.call_redis(f"SET balancegg:{key_id} 100")
-        for thread in [start_thread(cluster.send_request, cluster.instances[name][0], "POST", f"/depositgg/{key_id}", amount) for name, amount in zip(names, ("7", "30"))]:
-            thread.join()
-        return cluster.call_redis(f"GET balancegg:{key_id}")
     cluster.start_separate(1, 2)
     cluster.start_instance("w1")
-    send_deposits(("w0", "w1" if control else "w0"))
+    send_deposits(cluster, ("w0", "w1" if control else "w0"))
     require(cluster.await_reports(["balancegg"]), "the planted race was not reported")
     cluster.polling = False
     cluster.log(f"roster: {cluster.list_emitter_states()}")
@@ -294,7 +288,7 @@ def run_local_lock_is_fixed(cluster, control):
         cluster.instances[name][1].terminate()
         cluster.instances[name][1].wait()
         cluster.start_instance(name)
-    balance = send_deposits(("w0", "w1"))
+    balance = send_deposits(cluster, ("w0", "w1"))
     require(balance != "137", "the new build lost no update")
     if fixed or result.returncode == 0:
         cluster.add_violation(f"fixed={fixed} and replay exits with {result.returncode}, but the new build's balance is {balance} instead of 137")

@@ -2,7 +2,7 @@
 import time
 
 from account_service import start_mariadb, use_account_server
-from common import register_case
+from common import register_case, send_deposits
 from harness import require, start_thread, wait_until
 from upgrade_cases import send_race
 
@@ -86,15 +86,9 @@ def run_business_shown_key(cluster, control):
 @register_case
 def run_local_lock_during_deploy(cluster, control):
     """Deploys an in-process lock to two instances, and changes the catalog while one restarts. Control: before it stops."""
-    def send_deposits(names):
-        key_id = next(cluster.key_ids)
-        cluster.call_redis(f"SET balancegg:{key_id} 100")
-        for thread in [start_thread(cluster.send_request, cluster.instances[name][0], "POST", f"/depositgg/{key_id}", amount) for name, amount in zip(names, ("7", "30"))]:
-            thread.join()
-        return cluster.call_redis(f"GET balancegg:{key_id}")
     cluster.start_separate(1, 2)
     cluster.start_instance("w1")
-    send_deposits(("w0", "w0"))
+    send_deposits(cluster, ("w0", "w0"))
     require(cluster.await_reports(["balancegg"]), "no report")
     cluster.polling = False
     time.sleep(10)
@@ -108,7 +102,7 @@ def run_local_lock_during_deploy(cluster, control):
     time.sleep(30)
     log_status(cluster, "after the deploy")
     state = get_report(cluster)["state"]
-    balance = send_deposits(("w0", "w1"))
+    balance = send_deposits(cluster, ("w0", "w1"))
     if state == "fixed":
         cluster.add_violation(f"the report is fixed, but the new build's balance is {balance} instead of 137")
 

@@ -6,15 +6,9 @@ import com.example.state.FlagScenarios;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.raceproof.system.ServiceFixture;
 import java.io.IOException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import redis.clients.jedis.Jedis;
 
@@ -26,8 +20,7 @@ class FidelityIT extends ServiceFixture {
           "watched", "does not repeat its recorded WATCH", "unwatched", "one of them always waits");
 
   private final int redisPort = servicePort + 1;
-  private final HttpClient client = HttpClient.newHttpClient();
-  private int nextId = 1000;
+  private final RequestPairs requests = new RequestPairs(servicePort);
 
   @Override
   protected List<Object> listArguments() {
@@ -47,7 +40,7 @@ class FidelityIT extends ServiceFixture {
         .pollInterval(Duration.ofSeconds(1))
         .untilAsserted(
             () -> {
-              sendRequestPairs();
+              requests.sendPairs(EXPECTED_REASONS.keySet().stream());
               assertThat(
                       listFindings()
                           .valueStream()
@@ -57,22 +50,6 @@ class FidelityIT extends ServiceFixture {
             });
     assertThat(listFindings().valueStream().map(finding -> finding.required("state").asText()))
         .doesNotContain("confirmed", "anomaly");
-  }
-
-  private void sendRequestPairs() {
-    int id = nextId++;
-    List<CompletableFuture<HttpResponse<Void>>> responses =
-        EXPECTED_REASONS.keySet().stream()
-            .map(
-                scenario ->
-                    URI.create("http://127.0.0.1:" + servicePort + "/" + scenario + "/" + id))
-            .map(
-                uri ->
-                    HttpRequest.newBuilder(uri).POST(HttpRequest.BodyPublishers.noBody()).build())
-            .flatMap(request -> Stream.of(request, request))
-            .map(request -> client.sendAsync(request, HttpResponse.BodyHandlers.discarding()))
-            .toList();
-    assertThat(responses).map(response -> response.join().statusCode()).containsOnly(204);
   }
 
   private static boolean hasExpectedReason(JsonNode finding) {

@@ -16,8 +16,6 @@ import redis.clients.jedis.Jedis;
 
 /** A rerun exits with 0 only on a build that did the recorded work without harm. */
 class RerunIT extends ScenarioContract {
-  private static final int FIRST_ID = 1000;
-
   RerunIT() {
     super(RerunScenarios.BUGS, List.of());
   }
@@ -36,7 +34,9 @@ class RerunIT extends ScenarioContract {
   void startServices() throws IOException {
     try (Jedis redis = new Jedis("127.0.0.1", redisPort)) {
       // The contract uses one id a second.
-      for (long id = FIRST_ID; id <= FIRST_ID + TIMEOUT.toSeconds(); id++) {
+      for (long id = RequestPairs.FIRST_ID;
+          id <= RequestPairs.FIRST_ID + TIMEOUT.toSeconds();
+          id++) {
         redis.set("sale:" + id, Integer.toString(RerunScenarios.INITIAL_STOCK));
         redis.set("wallet:" + id, Integer.toString(RerunScenarios.INITIAL_BALANCE));
       }

@@ -5,15 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.raceproof.system.ServiceFixture;
 import java.io.IOException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -21,10 +16,9 @@ import org.junit.jupiter.api.Test;
 /** Pairs of concurrent requests to bugs and correct twins, from the agent to the verdicts. */
 abstract class ScenarioContract extends ServiceFixture {
   final int redisPort = servicePort + 1;
-  private final HttpClient client = HttpClient.newHttpClient();
+  private final RequestPairs requests = new RequestPairs(servicePort);
   private final List<String> bugs;
   private final List<String> twins;
-  private int nextId = 1000;
 
   ScenarioContract(List<String> bugs, List<String> twins) {
     this.bugs = bugs;
@@ -41,7 +35,7 @@ abstract class ScenarioContract extends ServiceFixture {
         .pollInterval(Duration.ofSeconds(1))
         .untilAsserted(
             () -> {
-              sendRequestPairs();
+              requests.sendPairs(Stream.concat(bugs.stream(), twins.stream()));
               JsonNode findings = listFindings();
               assertThat(listScenarios(findings, REPRODUCED))
                   .as("%s", findings)
@@ -74,22 +68,6 @@ abstract class ScenarioContract extends ServiceFixture {
   }
 
   void checkReports() throws IOException {}
-
-  private void sendRequestPairs() {
-    int id = nextId++;
-    List<CompletableFuture<HttpResponse<Void>>> responses =
-        Stream.concat(bugs.stream(), twins.stream())
-            .map(
-                scenario ->
-                    URI.create("http://127.0.0.1:" + servicePort + "/" + scenario + "/" + id))
-            .map(
-                uri ->
-                    HttpRequest.newBuilder(uri).POST(HttpRequest.BodyPublishers.noBody()).build())
-            .flatMap(request -> Stream.of(request, request))
-            .map(request -> client.sendAsync(request, HttpResponse.BodyHandlers.discarding()))
-            .toList();
-    assertThat(responses).map(response -> response.join().statusCode()).containsOnly(204);
-  }
 
   private static List<String> listScenarios(JsonNode findings, String state) {
     return findings

@@ -64,7 +64,8 @@ public final class Suite {
           new Job(script, cost, root, List.of(root.resolve(script).toString()), Optional.empty()));
     }
     for (BuiltModule module : BuiltModule.listModules(root)) {
-      for (var entry : ModulePlanner.divideTests(module.listTestClasses(), costs.keySet()).entrySet()) {
+      for (var entry :
+          ModulePlanner.divideTests(module.listTestClasses(), costs.keySet()).entrySet()) {
         String name = entry.getKey().isEmpty() ? module.name() : entry.getKey();
         jobs.add(createTestJob(name, module, entry.getValue()));
       }
@@ -76,7 +77,8 @@ public final class Suite {
     return jobs;
   }
 
-  private Job createTestJob(String name, BuiltModule module, Selection selection) throws IOException {
+  private Job createTestJob(String name, BuiltModule module, Selection selection)
+      throws IOException {
     boolean isIntegrationTest = ModulePlanner.isIntegrationTest(selection.classNames().get(0));
     String classPath = module.getClassPath(isIntegrationTest);
     Path countsFile = logDirectory.resolve(Job.toFileName(name, "counts"));

@@ -1,8 +1,8 @@
-"""The commands that start stores, and PostgreSQL's client programs. Each harness links to this file."""
+"""The commands that start stores, and PostgreSQL's client programs."""
 import shutil
 from pathlib import Path
 
-START_STORE = Path(__file__).resolve().parents[1] / "bin/lib/start-store"
+START_STORE = Path(__file__).resolve().parents[2] / "bin/lib/start-store"
 
 
 def find_postgres_program(name):
