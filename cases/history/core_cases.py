@@ -1,4 +1,4 @@
-"""Faults of emitters, collectors and controllers. Importing this module registers its cases."""
+"""Cases of long traces, retired instances and retrying proxies. Importing this module registers them."""
 import time
 from signal import SIGCONT, SIGKILL, SIGSTOP
 
