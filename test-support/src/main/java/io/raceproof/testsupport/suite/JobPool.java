@@ -12,11 +12,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.LinkedBlockingQueue;
 
 /**
  * Runs jobs, the longest first, while their cores add up to at most a limit. A job that needs more
- * than the limit runs alone. All methods run on the caller's thread.
+ * than the limit runs alone. Only {@link #stopJobs} is thread-safe.
  */
 final class JobPool {
   record Result(Job job, boolean passed, TestCounts counts, long seconds) {}
@@ -28,6 +29,8 @@ final class JobPool {
   private final Path logDirectory;
   private final PrintStream output;
   private final BlockingQueue<RunningJob> exitedJobs = new LinkedBlockingQueue<>();
+  private final List<Process> processes = new ArrayList<>();
+  private boolean stopped;
 
   JobPool(int coreLimit, Map<String, String> environment, Path logDirectory, PrintStream output) {
     this.coreLimit = coreLimit;
@@ -58,6 +61,17 @@ final class JobPool {
     return results;
   }
 
+  /** Terminates the running jobs with their descendants. No job starts afterwards. */
+  synchronized void stopJobs() {
+    stopped = true;
+    for (Process process : processes) {
+      if (process.isAlive()) {
+        process.descendants().forEach(ProcessHandle::destroy);
+        process.destroy();
+      }
+    }
+  }
+
   Path getLogFile(Job job) {
     return logDirectory.resolve(Job.toFileName(job.name(), "log"));
   }
@@ -66,7 +80,10 @@ final class JobPool {
     return Math.min(job.cost().coreCount(), coreLimit);
   }
 
-  private void startJob(Job job) throws IOException {
+  private synchronized void startJob(Job job) throws IOException {
+    if (stopped) {
+      throw new CancellationException("stopped before " + job.name());
+    }
     if (job.countsFile().isPresent()) {
       Files.deleteIfExists(job.countsFile().get());
     }
@@ -77,6 +94,7 @@ final class JobPool {
             .redirectOutput(getLogFile(job).toFile());
     builder.environment().putAll(environment);
     RunningJob running = new RunningJob(job, builder.start(), System.nanoTime());
+    processes.add(running.process());
     running.process().getOutputStream().close();
     var unused = running.process().onExit().thenRun(() -> exitedJobs.add(running));
   }

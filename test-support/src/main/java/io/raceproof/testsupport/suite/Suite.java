@@ -34,10 +34,6 @@ public final class Suite {
 
   /** Arguments: the repository's root, the directory for logs, and the number of cores to use. */
   public static void main(String[] arguments) throws IOException, InterruptedException {
-    Runtime.getRuntime()
-        .addShutdownHook(
-            new Thread(
-                () -> ProcessHandle.current().descendants().forEach(ProcessHandle::destroy)));
     Suite suite = new Suite(Path.of(arguments[0]), Path.of(arguments[1]));
     System.exit(suite.runJobs(Integer.parseInt(arguments[2])) ? 0 : 1);
   }
@@ -47,6 +43,7 @@ public final class Suite {
     // Tests inherit this variable from Maven too.
     Map<String, String> environment = Map.of("MAVEN_PROJECTBASEDIR", root.toString());
     JobPool pool = new JobPool(coreLimit, environment, logDirectory, System.out);
+    Runtime.getRuntime().addShutdownHook(new Thread(pool::stopJobs));
     List<Result> results = pool.runJobs(listJobs());
     System.out.println(
         "Tests: " + results.stream().map(Result::counts).reduce(TestCounts.NONE, TestCounts::plus));

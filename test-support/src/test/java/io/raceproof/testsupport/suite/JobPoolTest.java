@@ -2,6 +2,8 @@ package io.raceproof.testsupport.suite;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.raceproof.testsupport.suite.Job.Cost;
@@ -14,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import net.jqwik.api.Example;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -61,6 +64,25 @@ class JobPoolTest {
         .extracting(Result::passed)
         .containsExactly(false, true);
     assertThat(output.toString(UTF_8)).contains("the cause");
+  }
+
+  @Test
+  void noJobStartsInPlaceOfAStoppedOne() throws Exception {
+    JobPool pool = createPool();
+    List<Job> jobs =
+        List.of(
+            createShellJob("first", new Cost(2, 3), "touch $0; exec sleep 600"),
+            createShellJob("second", new Cost(1, 3), "touch $0"));
+    Thread stopper =
+        new Thread(
+            () -> {
+              await().forever().until(() -> Files.exists(directory.resolve("first")));
+              pool.stopJobs();
+            });
+    stopper.start();
+
+    assertThatThrownBy(() -> pool.runJobs(jobs)).isInstanceOf(CancellationException.class);
+    assertThat(directory.resolve("second")).doesNotExist();
   }
 
   @Test
@@ -113,8 +135,11 @@ class JobPoolTest {
   }
 
   private List<Result> runJobs(Job... jobs) throws Exception {
-    return new JobPool(3, Map.of(), directory, new PrintStream(output, true, UTF_8))
-        .runJobs(List.of(jobs));
+    return createPool().runJobs(List.of(jobs));
+  }
+
+  private JobPool createPool() {
+    return new JobPool(3, Map.of(), directory, new PrintStream(output, true, UTF_8));
   }
 
   static class Methods {
