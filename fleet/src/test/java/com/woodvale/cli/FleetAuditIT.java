@@ -81,7 +81,7 @@ class FleetAuditIT {
         .filteredOn(flow -> flow.row() > 0 && flow.counts().harms() > 0)
         .extracting(AuditedFlow::flow)
         .containsExactly("parcel/two-consumers");
-    assertThat(directory.resolve("data/rabbitmq/fleet@localhost.log"))
+    assertThat(directory.resolve("data/rabbitmq/local@localhost.log"))
         .content()
         .contains("authenticated");
   }

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** What {@code bin/test}'s build leaves in the directory of the module {@code name}. */
@@ -38,11 +39,16 @@ record BuiltModule(String name, Path directory) {
 
   /** Like Failsafe, an integration test gets the module's jar instead of its classes. */
   String getClassPath(boolean isIntegrationTest) throws IOException {
-    return String.join(
-        File.pathSeparator,
-        directory.resolve("target/test-classes").toString(),
-        isIntegrationTest ? findJar().toString() : directory.resolve("target/classes").toString(),
-        Files.readString(directory.resolve("target/test-class-path")));
+    Path ownCode = isIntegrationTest ? findJar() : directory.resolve("target/classes");
+    Stream<String> dependencies =
+        Stream.of(
+                Files.readString(directory.resolve("target/test-class-path"))
+                    .split(File.pathSeparator))
+            // A dependency of type pom only orders the build.
+            .filter(entry -> !entry.endsWith("pom.xml"));
+    return Stream.concat(Stream.of(directory.resolve("target/test-classes"), ownCode), dependencies)
+        .map(Object::toString)
+        .collect(Collectors.joining(File.pathSeparator));
   }
 
   private Path findJar() {
