@@ -1,5 +1,6 @@
 package io.raceproof.collector.lookup;
 
+import java.util.HashMap;
 import io.raceproof.collector.peer.LookupKey;
 import io.raceproof.collector.peer.PeerMessage;
 import io.raceproof.collector.peer.Peers;
@@ -49,7 +50,8 @@ public final class LookupClient implements Lookups {
       Consumer<LookupResult> onResult,
       Runnable onFailure,
       long createdMicros,
-      Set<Long> slowIncarnations) {
+      Set<Long> slowIncarnations,
+      Map<Long, Long> byteCounts) {
     boolean hasFinalReply(Member member) {
       PeerMessage.LookupReply reply = replies.get(member.incarnation());
       return reply != null && !reply.interim();
@@ -108,10 +110,9 @@ public final class LookupClient implements Lookups {
     if (lookup == null) {
       return;
     }
-    lookup.replies.merge(
-        sender.incarnation(),
-        limitReply(lookup, reply),
-        (known, added) -> known.interim() ? added : known);
+    if (!lookup.hasFinalReply(sender)) {
+      lookup.replies.put(sender.incarnation(), limitReply(lookup, sender, reply));
+    }
     if (reply.interim()) {
       lookup.slowIncarnations.add(sender.incarnation());
     }
@@ -137,21 +138,22 @@ public final class LookupClient implements Lookups {
   }
 
   /** Treats the batches of a reply that does not fit as unread. */
-  private static PeerMessage.LookupReply limitReply(Lookup lookup, PeerMessage.LookupReply reply) {
-    long byteCount =
-        Stream.concat(lookup.replies.values().stream(), Stream.of(reply))
-            .mapToLong(each -> LookupResult.countBytes(each.events()))
-            .sum();
-    return byteCount <= (long) MAX_FULL_REPLY_COUNT * lookup.request.maxReplyBytes()
-            || reply.readBatches().isEmpty()
-        ? reply
-        : new PeerMessage.LookupReply(
-            reply.epoch(),
-            reply.requestId(),
-            false,
-            List.of(),
-            List.of(),
-            Stream.concat(reply.readBatches().stream(), reply.unreadBatches().stream()).toList());
+  private static PeerMessage.LookupReply limitReply(
+      Lookup lookup, Member sender, PeerMessage.LookupReply reply) {
+    long byteCount = LookupResult.countBytes(reply.events());
+    long keptBytes = lookup.byteCounts.values().stream().mapToLong(Long::longValue).sum();
+    if (keptBytes + byteCount <= (long) MAX_FULL_REPLY_COUNT * lookup.request.maxReplyBytes()
+        || reply.readBatches().isEmpty()) {
+      lookup.byteCounts.put(sender.incarnation(), byteCount);
+      return reply;
+    }
+    return new PeerMessage.LookupReply(
+        reply.epoch(),
+        reply.requestId(),
+        false,
+        List.of(),
+        List.of(),
+        Stream.concat(reply.readBatches().stream(), reply.unreadBatches().stream()).toList());
   }
 
   private void startRequest(
@@ -163,7 +165,8 @@ public final class LookupClient implements Lookups {
             onResult,
             onFailure,
             scheduler.getMonotonicMicros(),
-            new HashSet<>());
+            new HashSet<>(),
+            new HashMap<>());
     if (lookup.isLarge()) {
       waitingLargeLookups.add(lookup);
       startNextLargeLookup();
