@@ -363,7 +363,7 @@ public final class CollectorNode {
     long neededMicros =
         Math.min(
             Math.min(
-                peers.getMinimum(PeerMessage.Progress::sealedMicros), peers.getReplayedMicros()),
+                peers.getMinimum(PeerMessage.Progress::sealedMicros), shards.getAnalyzedMicros()),
             // Only the controller can remember that a deleted batch was analyzed.
             Math.min(candidates.getEarliestPinnedMicros(), controller.getReportedMicros()));
     if (!log.isHalfFull()) {
@@ -392,7 +392,6 @@ public final class CollectorNode {
   }
 
   private void runMaintenance() {
-
     ingestor.rebalanceConnections();
     windowCounter.countWindows(addEviction(windows.getView()), scheduler.getWallMicros());
     owner.refreshStatusView(getRecentMicros());

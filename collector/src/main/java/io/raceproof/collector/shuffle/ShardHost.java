@@ -48,6 +48,7 @@ public final class ShardHost {
   private boolean advancing;
   private long watermarkMicros;
   private long advancedMicros;
+  private long analyzedMicros;
 
   public ShardHost(
       Peers peers,
@@ -65,6 +66,7 @@ public final class ShardHost {
   }
 
   public void startEpoch() {
+    analyzedMicros = 0;
     ClusterMap map = peers.getMap();
     String selfId = peers.getSelf().id();
     long monotonicMicros = peers.getClock().getMonotonicMicros();
@@ -113,6 +115,7 @@ public final class ShardHost {
             peers.getReplayedMicros(),
             peers.getClock().getMonotonicMicros());
     logPause(watermark);
+    long epoch = peers.getEpoch();
     UnrecordedWriterReporter.Check check = unrecordedWriters.createCheck();
     analysis.submitTask(
         () -> shards.advanceShards(watermark, check),
@@ -122,12 +125,20 @@ public final class ShardHost {
           result.tallies().forEach(onTally);
           result.witnesses().forEach(onWitness);
           unrecordedWriters.applyCheck(check);
+          if (epoch == peers.getEpoch()) {
+            analyzedMicros = Math.min(watermark.sealedMicros(), watermark.replayedMicros());
+          }
         },
         failure -> {
           advancing = false;
           LOGGER.error(
               "Analyzing the accesses before {} failed", watermark.sealedMicros(), failure);
         });
+  }
+
+  /** Returns the time through which this epoch's witnesses have been passed on, or 0. */
+  public long getAnalyzedMicros() {
+    return analyzedMicros;
   }
 
   /** Returns the time in which accesses may miss a conflict because memory ran out, or null. */

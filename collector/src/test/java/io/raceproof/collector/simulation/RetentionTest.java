@@ -72,6 +72,27 @@ class RetentionTest {
   }
 
   @Test
+  void raceIsCompleteAfterALongStopOfAllCollectorsAndEmitters() {
+    cluster.controller.setAccepting(false);
+    simulation.workload.startRace();
+    cluster.queue.runFor(5 * SECOND);
+    cluster.emitters.forEach(SimulatedEmitter::beginShutdown);
+    cluster.queue.runFor(5 * SECOND);
+    cluster.collectors.forEach(SimulatedCollector::losePower);
+    cluster.queue.runFor(3 * RETENTION_MICROS);
+    cluster.controller.setAccepting(true);
+    for (SimulatedCollector collector : cluster.collectors) {
+      collector.analysisDelayMicros = 2 * SECOND;
+      collector.startProcess();
+    }
+    cluster.queue.runFor(90 * SECOND);
+
+    assertThat(cluster.history.candidates)
+        .isNotEmpty()
+        .allMatch(candidate -> candidate.missingEvidence().isEmpty());
+  }
+
+  @Test
   void shortLogOfARestartedCollectorDoesNotMakeAMissingBatchLookDeleted() {
     String drainedHost = cluster.collectors.get(0).host;
     cluster.controller.setDraining(drainedHost, true);

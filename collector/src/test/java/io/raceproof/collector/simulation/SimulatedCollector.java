@@ -51,6 +51,7 @@ final class SimulatedCollector implements CollectorRegistry, CandidateSink {
   CollectorNode node;
   long diskDelayMicros;
   long replayDelayMicros;
+  long analysisDelayMicros;
   long lookupDelayMicros;
 
   /** The duration of each task that judges windows or witnesses. */
@@ -120,7 +121,7 @@ final class SimulatedCollector implements CollectorRegistry, CandidateSink {
           process.createWorker(
               () -> cluster.network.drawDelayMicros() + diskDelayMicros,
               getDisk()::takeWriteMicros);
-      case "analysis" -> process.createWorker(() -> 0, () -> 0);
+      case "analysis" -> process.createWorker(() -> analysisDelayMicros, () -> 0);
       case "candidates", "seals", "views" -> process.createWorker(() -> judgeDelayMicros, () -> 0);
       case "scrub" -> process.createWorker(() -> SCRUB_READ_MICROS + readDelayMicros, () -> 0);
       default ->
