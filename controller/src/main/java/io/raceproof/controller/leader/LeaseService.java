@@ -13,6 +13,7 @@ import io.raceproof.protocol.cluster.ReplayJob;
 import io.raceproof.protocol.cluster.ReplayQueue;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.config.Configuration;
+import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.ProofPreview;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.json.CompressedJson;
@@ -71,7 +72,7 @@ final class LeaseService implements ReplayQueue {
           state
               .getReports()
               .findReport(job.groupId())
-              .map(report -> new StoredBundle(policy.describeReport(report), report))
+              .map(report -> StoredBundle.forRerun(policy.describeReport(report), report))
               .orElse(null),
           state.getSignatures().isRetry(job) ? state.getRoster().getDeployedDigests() : Map.of(),
           listReportedProofs(state, job),
@@ -191,10 +192,22 @@ final class LeaseService implements ReplayQueue {
   }
 
   @Override
-  public void previewProof(String workerId, long jobId, ProofPreview preview) throws IOException {
-    if (access.callLocked(state -> state.hasFormat(4))) {
-      access.commitCommand(new StateCommand.PreviewReport(jobId, preview, access.getTime()));
+  public void previewProof(String workerId, long jobId, Proof proof, Candidate candidate)
+      throws IOException {
+    if (!access.callLocked(state -> state.hasFormat(4))) {
+      return;
     }
+    Map<String, Long> fingerprints =
+        access.callLocked(state -> new TreeMap<>(getJobFingerprints(workerId, jobId)));
+    fingerprints.keySet().retainAll(proof.listServices());
+    access.commitCommand(
+        new StateCommand.PreviewReport(
+            jobId,
+            ProofPreview.of(proof),
+            access.storeBlob(CompressedJson.encodeValue(candidate)),
+            access.storeBlob(CompressedJson.encodeValue(proof)),
+            fingerprints,
+            access.getTime()));
   }
 
   @Override

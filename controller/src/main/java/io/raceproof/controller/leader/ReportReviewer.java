@@ -47,7 +47,7 @@ final class ReportReviewer {
                               || settings
                                   .filter(current -> needsKeptCandidate(state, report, current))
                                   .isPresent())
-                  .filter(Report::hasBundle)
+                  .filter(report -> report.canRerun(state.getJobs()))
                   .map(Report::getId)
                   .filter(id -> state.getJobs().listGroupJobs(id).isEmpty())
                   .limit(Math.max(0, MAX_QUEUED_RERUNS - queuedCount))

@@ -19,6 +19,11 @@ record StoredBundle(Finding finding, Report.ProofSummary summary, boolean hasBun
     this(finding, report.getProof(), report.hasBundle());
   }
 
+  /** A worker is inside the cluster, so it may read the unminimized proof of a preview. */
+  static StoredBundle forRerun(Finding finding, Report report) {
+    return new StoredBundle(finding, report.getProof(), !report.isProofLost());
+  }
+
   Candidate readCandidate(StateAccess access) throws IOException {
     return readValue(access, summary.candidate(), Candidate.class);
   }
@@ -30,7 +35,7 @@ record StoredBundle(Finding finding, Report.ProofSummary summary, boolean hasBun
   Bundle readBundle(StateAccess access) throws IOException {
     if (!hasBundle) {
       throw new IllegalArgumentException(
-          "no controller holds the proof of finding "
+          "no controller holds a minimized proof of finding "
               + finding.id()
               + "; it has a bundle once its race recurs or its running replay ends");
     }

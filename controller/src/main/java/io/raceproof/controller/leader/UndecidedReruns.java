@@ -44,7 +44,7 @@ final class UndecidedReruns {
       if (queued) {
         queuedCount++;
       } else if (last.siteCount != siteCount
-          && report.hasBundle()
+          && report.canRerun(state.getJobs())
           && (!now.isBefore(last.nextAt) || !last.builds.equals(report.getBuildFingerprints()))) {
         due.add(report);
       }

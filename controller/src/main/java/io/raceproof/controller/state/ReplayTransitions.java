@@ -95,7 +95,10 @@ final class ReplayTransitions {
   void enqueueReruns(StateCommand.EnqueueReruns command) {
     for (String reportId : command.reportIds()) {
       Optional<Report.ProofSummary> proof =
-          reports.findReport(reportId).filter(report -> !report.isPreview()).map(Report::getProof);
+          reports
+              .findReport(reportId)
+              .filter(report -> !report.isMinimizing(jobs))
+              .map(Report::getProof);
       if (proof.isPresent() && jobs.listGroupJobs(reportId).isEmpty()) {
         Witness witness = proof.get().witness();
         jobs.addJob(
@@ -186,7 +189,9 @@ final class ReplayTransitions {
           .filter(Report::isPreview)
           .forEach(report -> report.retractAsRepaired(job.witness(), benign.reason()));
     }
-    closePreview(job, command.verdict().describeReason());
+    if (!(command.verdict() instanceof Verdict.Inconclusive)) {
+      closePreview(job, command.verdict().describeReason());
+    }
     boolean retry = signatures.isRetry(job);
     boolean firstReplay = history.getClassHistory(job.witness()).isUntested();
     signatures.recordVerdict(history, job, command, upgraded);
@@ -250,11 +255,10 @@ final class ReplayTransitions {
     if (job == null || job.priority() == Priority.RERUN) {
       return;
     }
-    Report.ProofSummary summary =
-        Report.ProofSummary.ofPreview(job, command.preview(), command.at());
+    Report.ProofSummary summary = Report.ProofSummary.ofPreview(job, command);
     if (reports.findGroupStart(summary).isEmpty()
         && !deletions.precedesDeletion(job.witness(), listCauseIds(summary))) {
-      reports.startGroup(summary).markPreview(job, command.preview().linesHash());
+      reports.startGroup(summary).markPreview(job, command);
     }
   }
 

@@ -164,17 +164,17 @@ public final class Report {
               || witness.signature().equals(other.witness.signature()));
     }
 
-    /** It has no blobs of its own. Both ids name the job's candidate, and are never read. */
-    static ProofSummary ofPreview(Job job, ProofPreview preview, Instant at) {
+    static ProofSummary ofPreview(Job job, StateCommand.PreviewReport command) {
+      ProofPreview preview = command.preview();
       return new ProofSummary(
-          job.candidate(),
-          job.candidate(),
+          command.candidate(),
+          command.proof(),
           job.witness(),
           preview.diagnosis(),
           preview.evidence(),
           preview.services(),
           preview.endpoints(),
-          at,
+          command.at(),
           preview.assessment());
     }
 
@@ -334,27 +334,32 @@ public final class Report {
     return previewJobId != null && jobs.findJob(previewJobId).isPresent();
   }
 
-  /** Whether its proof can be shown, exported and rerun. */
+  /** Whether its proof can be rerun, which that of a preview can once its job has ended. */
+  public boolean canRerun(JobTable jobs) {
+    return !proofLost && !isMinimizing(jobs);
+  }
+
+  /** Whether its proof can be shown and exported. */
   public boolean hasBundle() {
     return !proofLost && !isPreview();
   }
 
   /**
-   * Makes this inconclusive if it is still the preview of {@code endedJob}. Without a bundle, no
-   * rerun could ever show its fix. The next proof reopens it.
+   * Makes this inconclusive if it is still the preview of {@code endedJob}, whose verdict
+   * contradicts it. The next proof or a rerun reopens it.
    */
   void closePreview(Job endedJob, String reason) {
     if (isOpen() && Objects.equals(previewJobId, endedJob.id())) {
       benign = true;
       undecided = true;
-      rerunNote =
-          "its proof was lost with a worker, and the repeated replay did not restore it: " + reason;
+      rerunNote = "its replay was repeated with another result: " + reason;
     }
   }
 
-  void markPreview(Job job, long previewLinesHash) {
+  void markPreview(Job job, StateCommand.PreviewReport command) {
     previewJobId = job.id();
-    linesHash = previewLinesHash;
+    linesHash = command.preview().linesHash();
+    buildFingerprints = new TreeMap<>(command.buildFingerprints());
     proof.diagnosis().resources().stream()
         .findFirst()
         .ifPresent(key -> addContestedKey(job.witness().signature().patternId(), key));

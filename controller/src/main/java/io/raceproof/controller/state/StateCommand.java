@@ -149,8 +149,18 @@ public sealed interface StateCommand {
       Instant at)
       implements StateCommand {}
 
-  /** Creates the report of a running job, unless its root cause has one. Needs format 4. */
-  record PreviewReport(long jobId, ProofPreview preview, Instant at) implements StateCommand {}
+  /**
+   * Creates the report of a running job, unless its root cause has one. Needs format 4. The blobs
+   * {@code candidate} and {@code proof} are not minimized.
+   */
+  record PreviewReport(
+      long jobId,
+      ProofPreview preview,
+      BlobId candidate,
+      BlobId proof,
+      Map<String, Long> buildFingerprints,
+      Instant at)
+      implements StateCommand {}
 
   record MarkLateEvidence(String reportId, String description) implements StateCommand {}
 

@@ -11,7 +11,6 @@ import io.raceproof.protocol.cluster.ReplayQueue;
 import io.raceproof.protocol.finding.Finding;
 import io.raceproof.protocol.finding.FindingState;
 import io.raceproof.protocol.finding.ProofKind;
-import io.raceproof.protocol.finding.ProofPreview;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.json.Json;
 import java.io.IOException;
@@ -58,7 +57,7 @@ class ReportPreviewTest {
   }
 
   @Test
-  void jobOfADeadWorkerIsMinimizedAgainAndThePreviewIsNeverRerun() throws IOException {
+  void jobOfADeadWorkerIsMinimizedAgainBeforeThePreviewIsRerun() throws IOException {
     ReplayJob lost = previewJob(leader, 1);
     leader.startTerm();
     leader.reportWorker(TestLeader.WORKER, 2);
@@ -73,14 +72,49 @@ class ReportPreviewTest {
   }
 
   @Test
-  void previewWhoseJobEndsUndecidedIsNoReportUntilTheNextProof() throws IOException {
+  void previewWhoseJobEndsUndecidedStaysAReportWithoutValues() throws IOException {
+    leader.completeJob(previewJob(leader, 1), new Verdict.Inconclusive("another build", ""));
+    String id = getOnlyReport().id();
+
+    assertThat(store.getFinding(id).minimizing()).isFalse();
+    assertThat(store.getFinding(id).proof()).isNull();
+    assertThatThrownBy(() -> store.getBundle(id)).hasMessageContaining("minimized proof");
+    assertThat(store.listUnannouncedFindings()).hasSize(1);
+    assertThat(Json.MAPPER.writeValueAsString(store.listUnannouncedFindings()))
+        .doesNotContain(PROOF.proof().diagnosis().summary());
+
+    leader.replayWitness(createAnomaly(2), PROOF);
+
+    assertThat(getOnlyReport().id()).isEqualTo(id);
+    assertThat(store.getBundle(id).proof()).isEqualTo(PROOF.proof());
+  }
+
+  @Test
+  void previewIsRerunOnTheBuildThatPreventedItsMinimization() throws IOException {
     ReplayJob job = previewJob(leader, 1);
     String id = getOnlyReport().id();
     leader.completeJob(job, new Verdict.Inconclusive("another build", ""));
+    leader.reportWorker(TestLeader.WORKER, 2);
+    leader.advanceSeconds(2);
+
+    // The undecided candidate is replayed on the new build too.
+    leader.completeJob(leader.leaseJob(), new Verdict.Inconclusive("another build", ""));
+    ReplayJob rerun = leader.leaseJob();
+    assertThat(rerun.bundle().proof()).isEqualTo(PROOF.proof());
+    leader.completeJob(rerun, new Verdict.Refuted("no harm"));
+
+    assertThat(store.getFinding(id).finding().state()).isEqualTo(FindingState.FIXED);
+  }
+
+  @Test
+  void previewWhoseJobEndsRefutedIsNoReportUntilTheNextProof() throws IOException {
+    ReplayJob job = previewJob(leader, 1);
+    String id = getOnlyReport().id();
+    leader.completeJob(job, new Verdict.Refuted("no harm"));
 
     assertThat(store.getFinding(id).minimizing()).isFalse();
     assertThat(store.getFinding(id).finding().state()).isEqualTo(FindingState.INCONCLUSIVE);
-    assertThat(store.getFinding(id).finding().reason()).contains("another build");
+    assertThat(store.getFinding(id).finding().reason()).contains("no harm");
     assertThat(store.listUnannouncedFindings()).isEmpty();
 
     leader.replayWitness(createAnomaly(2), PROOF);
@@ -133,7 +167,7 @@ class ReportPreviewTest {
     ReplayJob job = target.leaseJob();
     target
         .getService(ReplayQueue.class)
-        .previewProof(TestLeader.WORKER, job.jobId(), ProofPreview.of(PROOF.proof()));
+        .previewProof(TestLeader.WORKER, job.jobId(), PROOF.proof(), job.decodeCandidate());
     return job;
   }
 

@@ -1,7 +1,8 @@
 package io.raceproof.protocol.cluster;
 
-import io.raceproof.protocol.finding.ProofPreview;
+import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.witness.Candidate;
 import java.io.IOException;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -27,9 +28,11 @@ public interface ReplayQueue {
 
   /**
    * Lists the report of a running job before its proof is minimized. The job's verdict completes
-   * it. A queue may ignore the call.
+   * it. Until then {@code proof} and its {@code candidate} serve only for reruns, and do not leave
+   * the cluster. A queue may ignore the call.
    */
-  default void previewProof(String workerId, long jobId, ProofPreview preview) throws IOException {}
+  default void previewProof(String workerId, long jobId, Proof proof, Candidate candidate)
+      throws IOException {}
 
   void completeJob(String workerId, long jobId, Verdict verdict, ReplayInputs inputs)
       throws IOException;

@@ -1,5 +1,6 @@
 package io.raceproof.replay.host;
 
+import io.raceproof.protocol.witness.Candidate;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.raceproof.protocol.event.Resource;
@@ -42,6 +43,6 @@ public sealed interface HostMessage
   /** Gets no answer. It is sent at once, because the job may be preempted in a later search. */
   record NewDismissal(long planHash, DismissalStore.Dismissal dismissal) implements HostMessage {}
 
-  /** Gets no answer. The job's verdict will be this proof, minimized. */
-  record EarlyProof(Proof proof) implements HostMessage {}
+  /** Gets no answer. The job's verdict will be this proof of {@code candidate}, minimized. */
+  record EarlyProof(Proof proof, Candidate candidate) implements HostMessage {}
 }

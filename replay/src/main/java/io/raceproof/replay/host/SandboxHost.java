@@ -211,16 +211,17 @@ public final class SandboxHost {
   }
 
   private Verdict completeVerdict(Candidate candidate, RawVerdict raw) {
-    if (raw.minimization() == null) {
+    RawVerdict.Minimization minimization = raw.minimization();
+    if (minimization == null) {
       return raw.verdict();
     }
     Timeline.logStage(Timeline.Stage.MINIMIZING);
     if (raw.verdict() instanceof Verdict.Reproduced reproduced
         && reproduced.proof().evidence() == Evidence.OBSERVED
         && !hasLostProcess()) {
-      worker.sendMessage(new HostMessage.EarlyProof(redactProof(candidate, reproduced).proof()));
+      worker.sendMessage(new HostMessage.EarlyProof(addStartupCalls(redactProof(candidate, reproduced)).proof(), minimization.candidate()));
     }
-    return raw.minimization().get();
+    return minimization.action().get();
   }
 
   /** Returns null if the host now runs the new builds. */
@@ -288,7 +289,7 @@ public final class SandboxHost {
         minimized);
   }
 
-  private Verdict addStartupCalls(Verdict.Reproduced confirmed) {
+  private Verdict.Reproduced addStartupCalls(Verdict.Reproduced confirmed) {
     Proof proof = confirmed.proof();
     return new Verdict.Reproduced(
         proof.withFetchedEvidence(

@@ -53,15 +53,13 @@ public final class MinimizingProver {
     }
     return (verdict instanceof Verdict.Reproduced confirmed
             && !provenCauses.isReported(confirmed.proof()))
-        ? new RawVerdict(
-            verdict,
-            () ->
+        ? new RawVerdict(verdict, new RawVerdict.Minimization(candidate, () ->
                 new Minimizer(
                         new ProofInput(candidate, List.copyOf(answers)),
                         confirmed.proof(),
                         new SandboxVariants(prover.createVariantRunner(), confirmed.proof()),
                         InstantSource.system())
-                    .minimizeProof())
+                    .minimizeProof()))
         : RawVerdict.ofFinal(verdict);
   }
 

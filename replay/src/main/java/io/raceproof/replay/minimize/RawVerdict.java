@@ -1,5 +1,6 @@
 package io.raceproof.replay.minimize;
 
+import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.finding.Verdict;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -7,9 +8,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * A verdict on the recorded data. Its proof may still be discarded, and must not leave the cluster.
  *
- * @param minimization returns the verdict with a minimized proof; null if no proof will be stored
+ * @param minimization null if no proof will be stored
  */
-public record RawVerdict(Verdict verdict, @Nullable Supplier<Verdict> minimization) {
+public record RawVerdict(Verdict verdict, @Nullable Minimization minimization) {
+  /** {@code action} returns the verdict with a minimized proof of {@code candidate}. */
+  public record Minimization(Candidate candidate, Supplier<Verdict> action) {}
+
+
   static RawVerdict ofFinal(Verdict verdict) {
     return new RawVerdict(verdict, null);
   }

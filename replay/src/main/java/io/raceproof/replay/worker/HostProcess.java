@@ -148,7 +148,7 @@ final class HostProcess implements AutoCloseable {
     while (!(message instanceof HostReply reply)) {
       if (message instanceof HostMessage.EarlyProof early) {
         if (registryFailure == null) {
-          sources.earlyProofListener().accept(early.proof());
+          sources.earlyProofListener().accept(early);
         }
       } else if (!(message instanceof HostMessage.NewDismissal added)) {
         pipe.writeMessage(answerQuery(message, sources));

@@ -1,5 +1,6 @@
 package io.raceproof.replay.worker;
 
+import io.raceproof.replay.host.HostMessage;
 import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.witness.ReaderSource;
 import io.raceproof.replay.proof.DismissalStore;
@@ -11,7 +12,7 @@ import java.util.function.Consumer;
  * @param earlyProofListener receives a proof while the host minimizes it
  */
 record JobSources(
-    ReaderSource readers, DismissalStore dismissals, Consumer<Proof> earlyProofListener) {
+    ReaderSource readers, DismissalStore dismissals, Consumer<HostMessage.EarlyProof> earlyProofListener) {
   static JobSources of(ReaderSource readers) {
     return new JobSources(readers, DismissalStore.NONE, proof -> {});
   }

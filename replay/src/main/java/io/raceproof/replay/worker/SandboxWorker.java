@@ -1,5 +1,6 @@
 package io.raceproof.replay.worker;
 
+import io.raceproof.replay.host.HostMessage;
 import io.raceproof.protocol.cluster.CollectorDirectory;
 import io.raceproof.protocol.cluster.ReplayInputs;
 import io.raceproof.protocol.cluster.ReplayJob;
@@ -238,7 +239,7 @@ public final class SandboxWorker implements AutoCloseable {
                           new JobSources(
                               readers,
                               dismissals.selectCatalog(settings, fingerprints),
-                              proof -> previewProof(leased, slot, readers, proof))))
+                              early -> previewProof(leased, slot, readers, early))))
               : slot.rerunBundle(
                   job.bundle(),
                   configuration.get(),
@@ -313,14 +314,14 @@ public final class SandboxWorker implements AutoCloseable {
   }
 
   /** Only an observed proof arrives here, which needs no check for {@link SchemaChanges}. */
-  private void previewProof(LeasedJob leased, Sandbox slot, CollectorReaders readers, Proof proof) {
+  private void previewProof(LeasedJob leased, Sandbox slot, CollectorReaders readers, HostMessage.EarlyProof early) {
     try {
-      if (decideCandidate(leased.candidate, readers, extended -> new Verdict.Reproduced(proof))
+      if (decideCandidate(leased.candidate, readers, extended -> new Verdict.Reproduced(early.proof()))
               instanceof Verdict.Reproduced reproduced
           && Reporting.PROVEN.deriveState(reproduced.proof().assessment(), Decision.UNDECIDED)
               == FindingState.CONFIRMED
           && slots.contains(slot)) {
-        queue.previewProof(workerId, leased.job.jobId(), ProofPreview.of(reproduced.proof()));
+        queue.previewProof(workerId, leased.job.jobId(), reproduced.proof(), early.candidate());
       }
     } catch (IOException | RuntimeException e) {
       LOGGER.debug("the report of job " + leased.job.jobId() + " waits for its verdict", e);

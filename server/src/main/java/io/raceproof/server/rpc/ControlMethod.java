@@ -119,7 +119,7 @@ public record ControlMethod(Method method) {
     return switch (method.getName()) {
       case "sendHeartbeat", "reportNode", "renewLease" -> Duration.ofSeconds(2);
       case "addController", "removeController" -> Duration.ofMinutes(2);
-      case "completeJob", "getBundle" -> Duration.ofSeconds(20);
+      case "previewProof", "completeJob", "getBundle" -> Duration.ofSeconds(20);
       default -> Duration.ofSeconds(6);
     };
   }
