@@ -3,7 +3,9 @@ package io.raceproof.oracle;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.config.ResourceDeclaration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 
@@ -50,6 +52,38 @@ class ExpiringDataTest {
         .allMatch(
             judgment ->
                 judgment instanceof Judgment.Harmless || judgment instanceof Judgment.Benign);
+  }
+
+  @Test
+  void proofRunsNoReaderOfAKeyThatExpires() {
+    Set<String> readValues = new HashSet<>();
+    List<Judgment> judgments =
+        ModelScenario.createTwin("deposits with a cached balance")
+            .withValue("balance:a1", 100)
+            .withValue("brief:balance:a1", 100)
+            .withRequests(
+                "/deposit?account=a1&amount=",
+                List.of("30", "50"),
+                (client, amount) -> {
+                  long balance = client.getNumber("balance:a1") + Long.parseLong(amount);
+                  client.runLocked(
+                      () -> {
+                        client.set("balance:a1", balance);
+                        client.set("brief:balance:a1", balance);
+                        return 0;
+                      });
+                  return "done";
+                })
+            .withReader(
+                "brief:balance:a1",
+                client -> {
+                  readValues.add(client.get("brief:balance:a1"));
+                  return "seen";
+                })
+            .judgeAllInterleavings(false);
+
+    assertThat(Judgments.getState(judgments)).isEqualTo(Judgments.State.PROVEN);
+    assertThat(readValues).containsOnly("100");
   }
 
   private static ModelScenario createAuction(boolean charges) {

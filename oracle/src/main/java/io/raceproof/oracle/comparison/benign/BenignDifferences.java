@@ -14,12 +14,14 @@ import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.protocol.config.ResourceDeclaration;
 import io.raceproof.protocol.event.Resource;
 import java.math.BigDecimal;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -37,6 +39,12 @@ public final class BenignDifferences {
 
   /** The removed differences that may last all the same, each with the reason. */
   private final Map<Cell, String> doubts = new LinkedHashMap<>();
+
+  /**
+   * The searches for doubts, in order. They probe every reader, and matter only if no other
+   * difference lasts.
+   */
+  private final Queue<Runnable> pendingSearches = new ArrayDeque<>();
 
   public BenignDifferences(Context context) {
     this.context = context;
@@ -89,16 +97,28 @@ public final class BenignDifferences {
           .contains(cell)) {
         continue;
       }
-      if (differs && healing.mayChangeEffect(cell)) {
-        cellsWithEffects.add(cell);
-        addDoubt(cell, "a reader's call or lasting write depends on that until it expires");
-      } else if (carried && !countsRequests(comparison, cell)) {
-        addDoubt(cell, "each write restarts its time to live, so that may last");
-      } else if (differs && healing.isRenewedByReader(cell)) {
-        addDoubt(cell, "a reader restarts its time to live, so that may last");
-      }
+      pendingSearches.add(() -> searchExpiryDoubt(comparison, cell, differs, carried));
     }
     return expiring;
+  }
+
+  private void searchExpiryDoubt(
+      Comparison comparison, Cell cell, boolean differs, boolean carried) {
+    Healing healing = new Healing(comparison);
+    if (differs && healing.mayChangeEffect(cell)) {
+      cellsWithEffects.add(cell);
+      addDoubt(cell, "a reader's call or lasting write depends on that until it expires");
+    } else if (carried && !countsRequests(comparison, cell)) {
+      addDoubt(cell, "each write restarts its time to live, so that may last");
+    } else if (differs && healing.isRenewedByReader(cell)) {
+      addDoubt(cell, "a reader restarts its time to live, so that may last");
+    }
+  }
+
+  private void runPendingSearches() {
+    while (!pendingSearches.isEmpty()) {
+      pendingSearches.remove().run();
+    }
   }
 
   /** Whether each request adds one, so that the key holds nothing of any request's content. */
@@ -133,8 +153,11 @@ public final class BenignDifferences {
         reasons.add(repair.get().description());
         repairedKeys.add(cell.getKey());
         if (repair.get().objection() != null) {
-          addDoubt(
-              cell, "although " + repair.get().description() + ", " + repair.get().objection());
+          pendingSearches.add(
+              () ->
+                  addDoubt(
+                      cell,
+                      "although " + repair.get().description() + ", " + repair.get().objection()));
         }
         return comparison.removeDifferences(other -> other.getKey().equals(cell.getKey()));
       }
@@ -143,6 +166,7 @@ public final class BenignDifferences {
   }
 
   private void removeLimitState(Comparison comparison, TimedLimits limits) {
+    runPendingSearches();
     reasons.add(0, "Both requests pass a limit that expires within max_staleness");
     comparison.removeDifferences(limits::isLimitState);
     doubts.keySet().removeIf(cell -> limits.isLimitState(cell) && !cellsWithEffects.contains(cell));
@@ -158,6 +182,7 @@ public final class BenignDifferences {
   }
 
   private void addStaleAnswerDoubt(DoubleWins wins) {
+    runPendingSearches();
     if (doubts.isEmpty()) {
       new LapsedLimits(wins)
           .findStaleCell()
@@ -195,6 +220,7 @@ public final class BenignDifferences {
               comparison.listLeftovers(nearest),
               ", which a refused request leaves behind"));
     }
+    runPendingSearches();
     if (!doubts.isEmpty()) {
       return doubts.entrySet().stream()
           .findFirst()
