@@ -29,8 +29,12 @@ public record CheckoutShop(RedisClient redis, HttpClient client, int firstPort, 
   /** A request with this amount waits in the fraud service, so it misses the other's window. */
   public static final int SLOW_AMOUNT = 45;
 
+  /** A request with this amount waits before the wallet, so that a later one overtakes it. */
+  public static final int OVERTAKEN_AMOUNT = 61;
+
   private static final String DONE = "done";
   private static final String REFUSED = "refused";
+  private static final String QUEUE = "log:screened";
   private static final int WORK_MILLIS = 300;
   private static final Semaphore TURN = new Semaphore(1);
 
@@ -40,7 +44,11 @@ public record CheckoutShop(RedisClient redis, HttpClient client, int firstPort, 
     }
 
     String getLastStep() {
-      return scenario.equals("chain-lost") ? "withdraw" : "reserve";
+      return switch (scenario) {
+        case "chain-lost" -> "withdraw";
+        case "chain-overtaken" -> "allot";
+        default -> "reserve";
+      };
     }
   }
 
@@ -58,6 +66,18 @@ public record CheckoutShop(RedisClient redis, HttpClient client, int firstPort, 
     server.setExecutor(Executors.newCachedThreadPool());
     server.createContext("/", shop::handleExchange);
     server.start();
+    if (SERVICES.get(shop.index).equals("ledger")) {
+      new Thread(shop::countScreenedOrders).start();
+    }
+  }
+
+  /** Shares only a counter, so it need not run in a slice that omits its publisher. */
+  private void countScreenedOrders() {
+    while (true) {
+      if (redis.blpop(1, QUEUE) != null) {
+        redis.incr("log:screened-count");
+      }
+    }
   }
 
   private void handleExchange(HttpExchange exchange) throws IOException {
@@ -89,6 +109,7 @@ public record CheckoutShop(RedisClient redis, HttpClient client, int firstPort, 
       case "withdraw" -> withdrawAmount(order);
       case "take" -> takeUnit(order);
       case "reserve" -> reserveUnit(order);
+      case "allot" -> allotUnit(order);
       case "admit" -> admitOnce(order);
       case "enter" -> enterTurn();
       case "leave" -> leaveTurn();
@@ -121,6 +142,7 @@ public record CheckoutShop(RedisClient redis, HttpClient client, int firstPort, 
 
   /** If it overrides a refusal, every order of the requests ends alike. */
   private String relayOrder(Order order) throws IOException, InterruptedException {
+    Thread.sleep(order.amount == OVERTAKEN_AMOUNT ? WORK_MILLIS / 2 : 0);
     String result = callService("pricing", "relay", order);
     if (result.equals(REFUSED) && order.scenario.equals("chain-forced")) {
       redis.decrBy(order.getKey(""), order.amount);
@@ -139,7 +161,10 @@ public record CheckoutShop(RedisClient redis, HttpClient client, int firstPort, 
     return price;
   }
 
-  private static String screenOrder(Order order) throws InterruptedException {
+  private String screenOrder(Order order) throws InterruptedException {
+    if (order.scenario.equals("oversold")) {
+      redis.rpush(QUEUE, order.id + "-" + order.amount);
+    }
     Thread.sleep(order.amount == SLOW_AMOUNT ? 3 * WORK_MILLIS : 0);
     return DONE;
   }
@@ -176,6 +201,20 @@ public record CheckoutShop(RedisClient redis, HttpClient client, int firstPort, 
       redis.decrBy(order.getKey(""), order.amount);
     }
     return available ? DONE : REFUSED;
+  }
+
+  /** The two requests write from different lines, so that their order shows in the commands. */
+  private String allotUnit(Order order) throws InterruptedException {
+    if (Integer.parseInt(redis.get(order.getKey(""))) < order.amount) {
+      return REFUSED;
+    }
+    Thread.sleep(WORK_MILLIS);
+    if (order.amount == OVERTAKEN_AMOUNT) {
+      redis.decrBy(order.getKey(""), order.amount);
+    } else {
+      redis.incrBy(order.getKey(""), -order.amount);
+    }
+    return DONE;
   }
 
   /** Two requests can both pass, and the lost update behind this then leaves the right balance. */
@@ -233,10 +272,16 @@ public record CheckoutShop(RedisClient redis, HttpClient client, int firstPort, 
 
   private String callService(String service, String step, Order order)
       throws IOException, InterruptedException {
+    // One of these hop numbers equals the argument count in the encoding of the wallet's commands.
     URI uri =
         URI.create(
-            "http://127.0.0.1:%d/%s/%s/%s"
-                .formatted(firstPort + SERVICES.indexOf(service), order.scenario, step, order.id));
+            "http://127.0.0.1:%d/%s/%s/%s?hop=%d"
+                .formatted(
+                    firstPort + SERVICES.indexOf(service),
+                    order.scenario,
+                    step,
+                    order.id,
+                    SERVICES.indexOf(service)));
     return client
         .send(
             HttpRequest.newBuilder(uri)

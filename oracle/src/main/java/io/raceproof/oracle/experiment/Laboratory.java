@@ -15,6 +15,14 @@ public interface Laboratory {
 
   List<Reader> findReaders(Resource key);
 
+  /**
+   * Whether a probe of {@code reader} would run none of its recorded accesses to keys like {@code
+   * key}.
+   */
+  default boolean stubsAccesses(Reader reader, Resource key) {
+    return false;
+  }
+
   /** Whether a trial of the same race on other data has found no repair of {@code key}. */
   default boolean isKnownUnrepaired(Resource key) {
     return false;

@@ -47,6 +47,15 @@ final class ProbeRunner {
   private final Map<Long, Example> examples = new HashMap<>();
   private final Set<Origin> origins;
 
+  private final Map<FootprintKey, Footprint> footprints = new HashMap<>();
+
+  /** What a probe runs on its recorded path. */
+  private record Footprint(List<Event> liveEvents, Set<Origin> origins) {}
+
+  /** The inputs of a probe's plan. The origins and the reader traces only grow. */
+  private record FootprintKey(
+      Probe probe, Set<Resource> changedKeys, int originCount, int readerCount) {}
+
   /** What a reader read in production. */
   private record Example(Seed seed, StoreState state) {}
 
@@ -118,14 +127,24 @@ final class ProbeRunner {
 
   /** Lists the recorded events that a run of {@code probe} would execute on its recorded path. */
   List<Event> listLiveEvents(Probe probe, Set<Resource> changedKeys) {
-    ReplayPlan plan = planProbe(probe, changedKeys);
-    return plan.eventsByActor().get(0).stream().filter(plan.liveSet()::contains).toList();
+    return findFootprint(probe, changedKeys).liveEvents;
+  }
+
+  private Footprint findFootprint(Probe probe, Set<Resource> changedKeys) {
+    return footprints.computeIfAbsent(
+        new FootprintKey(probe, Set.copyOf(changedKeys), origins.size(), readerTraces.size()),
+        unused -> {
+          ReplayPlan plan = planProbe(probe, changedKeys);
+          return new Footprint(
+              plan.eventsByActor().get(0).stream().filter(plan.liveSet()::contains).toList(),
+              plan.liveSet().getOrigins());
+        });
   }
 
   /** Starts the processes that {@code probe} needs, which may write to the stores. */
   void startProcesses(Probe probe, Set<Resource> changedKeys) {
     Set<Origin> required = new LinkedHashSet<>(origins);
-    if (required.addAll(planProbe(probe, changedKeys).liveSet().getOrigins())) {
+    if (required.addAll(findFootprint(probe, changedKeys).origins)) {
       try {
         context.testbed().startProcesses(required);
       } catch (SandboxException e) {
@@ -144,6 +163,7 @@ final class ProbeRunner {
     return context.testbed().findJobPeriod(moveToRunningProcess(job));
   }
 
+  /** A plan's live set grows in its runs, so each run needs a new one. */
   private ReplayPlan planProbe(Probe probe, Set<Resource> changedKeys) {
     Set<String> patterns =
         changedKeys.stream()

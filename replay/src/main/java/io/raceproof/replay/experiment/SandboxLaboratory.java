@@ -11,6 +11,7 @@ import io.raceproof.oracle.experiment.TrialRecord;
 import io.raceproof.oracle.outcome.Messages;
 import io.raceproof.oracle.outcome.Tokens;
 import io.raceproof.protocol.config.Declarations;
+import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.Trace;
@@ -170,6 +171,26 @@ public final class SandboxLaboratory implements Laboratory {
                           .stream())
               .toList();
         });
+  }
+
+  /** A probe runs the code of every key that the actors change, unless that key is inert. */
+  @Override
+  public boolean stubsAccesses(Reader reader, Resource key) {
+    if (!context.plan().ignoresOrderOf(key)) {
+      return false;
+    }
+    Predicate<Event> accessesKey =
+        event ->
+            event.accesses().stream()
+                .anyMatch(
+                    access ->
+                        StoreDrivers.getPattern(access.resource())
+                            .equals(StoreDrivers.getPattern(key)));
+    return reader.trace().events().stream().anyMatch(accessesKey)
+        && probes
+            .listLiveEvents(new Probe(reader.trace().traceId(), Map.of()), changedKeys)
+            .stream()
+            .noneMatch(accessesKey);
   }
 
   @Override

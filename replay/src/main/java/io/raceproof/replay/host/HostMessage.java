@@ -1,11 +1,11 @@
 package io.raceproof.replay.host;
 
-import io.raceproof.protocol.witness.Candidate;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.image.ImageRequest;
+import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.replay.proof.DismissalStore;
 import java.util.List;
 

@@ -2,7 +2,6 @@ package io.raceproof.replay.host;
 
 import io.raceproof.protocol.config.ServiceEntry;
 import io.raceproof.protocol.finding.Bundle;
-import io.raceproof.protocol.finding.Evidence;
 import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.finding.Verdict;
@@ -161,12 +160,13 @@ public final class SandboxHost {
               testbed,
               stores,
               prove.declarations(),
-              (candidate, readers) ->
+              (candidate, readers, search) ->
                   MinimizingProver.proveCandidate(
                       candidate,
                       readers,
                       prove.provenCauses(),
                       new TokenAliases(catalogSecrets.configuredFields()),
+                      search,
                       source ->
                           new Prover(
                               testbed,
@@ -216,10 +216,11 @@ public final class SandboxHost {
       return raw.verdict();
     }
     Timeline.logStage(Timeline.Stage.MINIMIZING);
-    if (raw.verdict() instanceof Verdict.Reproduced reproduced
-        && reproduced.proof().evidence() == Evidence.OBSERVED
-        && !hasLostProcess()) {
-      worker.sendMessage(new HostMessage.EarlyProof(addStartupCalls(redactProof(candidate, reproduced)).proof(), minimization.candidate()));
+    if (raw.verdict() instanceof Verdict.Reproduced reproduced && !hasLostProcess()) {
+      worker.sendMessage(
+          new HostMessage.EarlyProof(
+              addStartupCalls(redactProof(candidate, reproduced)).proof(),
+              minimization.candidate()));
     }
     return minimization.action().get();
   }

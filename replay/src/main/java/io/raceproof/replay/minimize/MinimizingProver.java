@@ -18,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /**
@@ -32,6 +33,7 @@ public final class MinimizingProver {
       ReaderSource readers,
       ProvenCauses provenCauses,
       TokenAliases aliases,
+      BiFunction<Prover, Candidate, Verdict> search,
       Function<ReaderSource, Prover> proverFactory) {
     Set<ReaderExamples> answers = new LinkedHashSet<>();
     Prover prover =
@@ -41,25 +43,29 @@ public final class MinimizingProver {
               answers.add(new ReaderExamples(keys, traces));
               return traces;
             });
-    Verdict verdict = prover.proveCandidate(candidate);
+    Verdict verdict = search.apply(prover, candidate);
     if (verdict instanceof Verdict.Reproduced confirmed
         && confirmed.proof().evidence() == Evidence.PREDICTED) {
       Optional<Verdict> doubt =
           aliases.findDoubt(
-              candidate, variant -> proverFactory.apply(readers).proveCandidate(variant));
+              candidate, variant -> search.apply(proverFactory.apply(readers), variant));
       if (doubt.isPresent()) {
         return RawVerdict.ofFinal(doubt.get());
       }
     }
     return (verdict instanceof Verdict.Reproduced confirmed
             && !provenCauses.isReported(confirmed.proof()))
-        ? new RawVerdict(verdict, new RawVerdict.Minimization(candidate, () ->
-                new Minimizer(
-                        new ProofInput(candidate, List.copyOf(answers)),
-                        confirmed.proof(),
-                        new SandboxVariants(prover.createVariantRunner(), confirmed.proof()),
-                        InstantSource.system())
-                    .minimizeProof()))
+        ? new RawVerdict(
+            verdict,
+            new RawVerdict.Minimization(
+                candidate,
+                () ->
+                    new Minimizer(
+                            new ProofInput(candidate, List.copyOf(answers)),
+                            confirmed.proof(),
+                            new SandboxVariants(prover.createVariantRunner(), confirmed.proof()),
+                            InstantSource.system())
+                        .minimizeProof()))
         : RawVerdict.ofFinal(verdict);
   }
 

@@ -1,7 +1,7 @@
 package io.raceproof.replay.minimize;
 
-import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.witness.Candidate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 public record RawVerdict(Verdict verdict, @Nullable Minimization minimization) {
   /** {@code action} returns the verdict with a minimized proof of {@code candidate}. */
   public record Minimization(Candidate candidate, Supplier<Verdict> action) {}
-
 
   static RawVerdict ofFinal(Verdict verdict) {
     return new RawVerdict(verdict, null);

@@ -22,6 +22,7 @@ import java.util.function.UnaryOperator;
 final class Substitution implements ValueRewriter, WordRewriter.Words {
   private final Tokenizer tokenizer;
   private final Set<String> foldedWords;
+  private final Map<String, String> tokensByWord = new HashMap<>();
   private final WordRewriter rewriter = new WordRewriter(this);
 
   /** An original's digest would no longer match its value, and would confirm a guess of it. */
@@ -103,7 +104,9 @@ final class Substitution implements ValueRewriter, WordRewriter.Words {
 
   @Override
   public String rewriteWord(String name, String word, Rank rank) {
-    return foldedWords.contains(Ascii.foldCase(word)) ? createToken(tokenizer, word) : word;
+    return foldedWords.contains(Ascii.foldCase(word))
+        ? tokensByWord.computeIfAbsent(word, unused -> createToken(tokenizer, word))
+        : word;
   }
 
   @Override

@@ -95,7 +95,8 @@ public final class LiveSet {
             && Events.findDependencyKind(event, source.declarations()) == Dependency.Kind.EFFECT;
     return scope == Scope.WHOLE
         ? root || effect || Events.isPublish(event)
-        : (root && findOwnPublish(event).isEmpty()) || (effect && !scope.entersSubtrees());
+        : (root && event.kind() == EventKind.ENTRY && findOwnPublish(event).isEmpty())
+            || (effect && !scope.entersSubtrees());
   }
 
   /** Returns the set of {@code newScope}, with the callees that this one has had to add. */

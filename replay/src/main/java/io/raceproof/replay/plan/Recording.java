@@ -34,15 +34,18 @@ public final class Recording {
               tracesById.put(trace.traceId(), trace);
               trace.events().forEach(event -> eventsById.put(event.getId(), event));
             });
-    streamEvents().filter(Events::isDelivery).forEach(this::linkToPublish);
+    List<Event> publishes = streamEvents().filter(Events::isPublish).toList();
+    streamEvents()
+        .filter(Events::isDelivery)
+        .forEach(delivery -> linkToPublish(delivery, publishes));
     entryPoints = new EntryPoints(eventsById.values());
   }
 
   /** Equal messages have equal ids, so {@code delivery} belongs to the latest publish before it. */
-  private void linkToPublish(Event delivery) {
+  private void linkToPublish(Event delivery, List<Event> publishes) {
     long deliveryMicros = delivery.position().startMicros();
-    streamEvents()
-        .filter(publish -> Events.isPublish(publish) && Events.shareMessage(publish, delivery))
+    publishes.stream()
+        .filter(publish -> Events.shareMessage(publish, delivery))
         .filter(
             publish ->
                 !Events.isCertainlyBefore(

@@ -1,6 +1,7 @@
 package io.raceproof.replay.proof;
 
 import io.raceproof.invariant.InvariantEvaluator;
+import io.raceproof.oracle.Judgment;
 import io.raceproof.oracle.comparison.SerialHarm;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.finding.Proof;
@@ -19,6 +20,7 @@ import io.raceproof.stores.api.StoreDrivers;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -31,8 +33,8 @@ final class Exploration {
   /** Bounds the search for requests with hundreds of operations, such as batch jobs. */
   private static final int MAX_OPERATION_COUNT = 8_000;
 
-  private static final Verdict.Inconclusive VARIANT_IS_HARMLESS =
-      new Verdict.Inconclusive("No schedule of the variant did harm", "");
+  private static final Verdict.Inconclusive NO_HARM =
+      new Verdict.Inconclusive("No schedule did harm", "");
 
   private final RunContext context;
   private final ReplayPlan plan;
@@ -158,9 +160,9 @@ final class Exploration {
       runContendedSchedules();
     }
     // A variant counts only with a proof, so nothing rests on its clearance.
-    return options.variant == null
+    return options.variant == null && options.reportSearch == null
         ? clearance.decideVerdict(runCount)
-        : clearance.findDoubt().orElse(VARIANT_IS_HARMLESS);
+        : clearance.findDoubt().orElse(NO_HARM);
   }
 
   /** Runs each actor alone, and then {@code serialOrders}. */
@@ -382,16 +384,25 @@ final class Exploration {
   record Variant(Schedule schedule, List<String> unrepairedKeys, int maxProcessCount) {}
 
   /**
+   * A search whose verdict counts only if it is a report, since a wider search follows otherwise.
+   *
+   * @param anomalyListener receives each anomaly on the contested key before it is reproduced
+   */
+  record ReportSearch(Consumer<Judgment.Anomalous> anomalyListener) {}
+
+  /**
    * How to explore.
    *
    * @param variant null unless the plan is a variant of a proven one
+   * @param reportSearch null unless only a report counts
    */
   record Options(
       ReaderSource readers,
       Goal goal,
       ProvenCauses provenCauses,
       ProcessReuse reuse,
-      @Nullable Variant variant) {
+      @Nullable Variant variant,
+      @Nullable ReportSearch reportSearch) {
     boolean recordedBuild() {
       return goal.rerunProof == null;
     }
@@ -407,7 +418,8 @@ final class Exploration {
           new Goal(goal.rerunProof, /* explainsAnomaly= */ false, limit),
           provenCauses,
           reuse,
-          variant);
+          variant,
+          reportSearch);
     }
 
     Options withOutsideOrder(OutsideOrder order) {
@@ -416,11 +428,12 @@ final class Exploration {
           new Goal(goal.rerunProof, /* explainsAnomaly= */ false, goal.limit, order),
           provenCauses,
           reuse,
-          variant);
+          variant,
+          reportSearch);
     }
 
     Options withoutReuse() {
-      return new Options(readers, goal, provenCauses, ProcessReuse.NONE, variant);
+      return new Options(readers, goal, provenCauses, ProcessReuse.NONE, variant, reportSearch);
     }
   }
 }

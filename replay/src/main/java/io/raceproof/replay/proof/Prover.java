@@ -1,6 +1,7 @@
 package io.raceproof.replay.proof;
 
 import io.raceproof.invariant.InvariantEvaluator;
+import io.raceproof.oracle.Judgment;
 import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.finding.Bundle;
 import io.raceproof.protocol.finding.Certificate;
@@ -23,7 +24,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -99,6 +102,39 @@ public final class Prover {
       return new Verdict.Inconclusive("The candidate is incomplete", "wait for a later occurrence");
     }
     return prove(candidate, null, true);
+  }
+
+  /**
+   * Searches only where a race that production showed is proven first: the pair, in production's
+   * outside order. No other verdict than a report means anything.
+   *
+   * @param anomalyListener receives each anomaly on the contested key before it is reproduced, and
+   *     may end the search by throwing
+   */
+  public Verdict searchReport(Candidate candidate, Consumer<Judgment.Anomalous> anomalyListener) {
+    try {
+      ReplayPlan pair = selectPair(new Planner(candidate, declarations, testbed::canStartService));
+      if (rulesOutHarm(pair, new OutsideOrder(pair)) || doActorsCommute(pair)) {
+        return ORDERED;
+      }
+      boolean whole = pair.liveSet().getScope() == Scope.WHOLE;
+      UnaryOperator<ReplayPlan> slicer =
+          plan -> whole ? plan : plan.withScope(Scope.RECORDED_ORDER);
+      lastPlanSelector = planner -> slicer.apply(selectPair(planner));
+      ReplayPlan slice = slicer.apply(pair);
+      testbed.preferFreshProcesses(slice.liveSet().getOrigins());
+      return explorer.explorePlan(
+          slice,
+          new Exploration.Options(
+              readers,
+              new Exploration.Goal(null, /* explainsAnomaly= */ true, null),
+              provenCauses,
+              ProcessReuse.WARM,
+              /* variant= */ null,
+              new Exploration.ReportSearch(anomalyListener)));
+    } catch (SandboxException e) {
+      return e.toVerdict();
+    }
   }
 
   /** Searches the bundle's requests for harm again, on whichever build the catalog has. */
@@ -264,7 +300,8 @@ public final class Prover {
             new Exploration.Goal(rerunProof, anomalous && pair, findProvenLimit(plan, rerunProof)),
             provenCauses,
             ProcessReuse.WARM,
-            null);
+            /* variant= */ null,
+            /* reportSearch= */ null);
     Verdict verdict = ORDERED;
     ReplayPlan explored = plan;
     if (!pair || !rulesOutHarm(plan, new OutsideOrder(plan))) {

@@ -52,7 +52,7 @@ final class Reproduction {
   /**
    * Reproduces the race of {@code first} twice more, and returns its proof, unless the first
    * repetition fails {@code condition}. One repetition suffices for a variant of a complete proof,
-   * and for a proof that equals a report's.
+   * for a proof that equals a report's, and for one that the search will discard.
    */
   Optional<Proof> reproduceHarm(
       TrialJudge judge, TrialJudge.JudgedRun first, Predicate<Proof> condition) throws IOException {
@@ -61,6 +61,7 @@ final class Reproduction {
     Proof repeated = buildProof(judge, first, diagnosis, runner.executeWithStates(schedule));
     if (!condition.test(repeated)
         || options.variant() != null
+        || (options.reportSearch() != null && !SuspectJudge.isReport(repeated))
         || options.provenCauses().isReported(repeated)) {
       return Optional.of(repeated).filter(condition);
     }

@@ -169,6 +169,10 @@ final class SuspectJudge {
       runSurplusCalleesLive(suspect);
       clearance.addDoubt(new Verdict.Inconclusive(undecided.reason(), undecided.remedy()));
     } else if (judgment instanceof Judgment.Anomalous anomaly) {
+      Exploration.ReportSearch reportSearch = options.reportSearch();
+      if (reportSearch != null && !belongsToAnotherSignature(anomaly)) {
+        reportSearch.anomalyListener().accept(anomaly);
+      }
       if (!anomaly.isProven()) {
         runSurplusCalleesLive(suspect);
       }
@@ -214,6 +218,10 @@ final class SuspectJudge {
                   + anomaly.diagnosis().summary(),
               "run this build in production, and decide the anomaly that it shows there"));
     } else if (!anomaly.isProven() && !repeats) {
+      if (!belongsToAnotherSignature(anomaly)) {
+        // No further schedule could clear the race in this scope.
+        SliceEscapedException.requireProvingScope(plan);
+      }
       if (anomalies.stream().noneMatch(known -> known.judgment().equals(anomaly))) {
         anomalies.add(run);
       }
@@ -229,7 +237,7 @@ final class SuspectJudge {
     return Optional.empty();
   }
 
-  private static boolean isReport(Proof proof) {
+  static boolean isReport(Proof proof) {
     return Reporting.PROVEN.deriveState(proof.assessment(), Decision.UNDECIDED)
         == FindingState.CONFIRMED;
   }
@@ -314,8 +322,12 @@ final class SuspectJudge {
         && ownKeys.stream().anyMatch(plan::hasRecordedConflict);
   }
 
-  /** A stubbed call that some serial run omits is judged by what its real callee does. */
+  /**
+   * A stubbed call that some serial run omits is judged by what its real callee does. Each growth
+   * repeats all runs, so all such callees start together.
+   */
   private void runSurplusCalleesLive(RunResult suspect) {
+    List<String> addedRoutes = new ArrayList<>();
     for (RunStep step : suspect.operations()) {
       boolean surplus =
           step.execution() != RunStep.Execution.LIVE
@@ -326,8 +338,11 @@ final class SuspectJudge {
                           serial.operations().stream()
                               .noneMatch(other -> other.stepKey().equals(step.stepKey())));
       if (surplus && plan.liveSet().addCallee(step.event())) {
-        throw new LiveSetGrewException(Events.describeRoute(step.event()));
+        addedRoutes.add(Events.describeRoute(step.event()));
       }
+    }
+    if (!addedRoutes.isEmpty()) {
+      throw new LiveSetGrewException(String.join(", ", addedRoutes));
     }
   }
 }

@@ -84,7 +84,8 @@ public final class VariantRunner {
             new Exploration.Goal(null, /* explainsAnomaly= */ false, race.limit()),
             provenCauses,
             race.reuse(),
-            new Exploration.Variant(race.schedule(), unrepairedKeys, getMaxProcessCount())));
+            new Exploration.Variant(race.schedule(), unrepairedKeys, getMaxProcessCount()),
+            /* reportSearch= */ null));
   }
 
   /** A token that no stub accepts would otherwise start the rest of a deep checkout. */

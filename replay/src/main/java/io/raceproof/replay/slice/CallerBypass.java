@@ -1,5 +1,6 @@
 package io.raceproof.replay.slice;
 
+import io.raceproof.oracle.Judgment;
 import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Origin;
@@ -18,6 +19,7 @@ import io.raceproof.replay.plan.Planner;
 import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.plan.Scope;
 import io.raceproof.replay.plan.SubtreePlanner;
+import io.raceproof.replay.proof.Prover;
 import io.raceproof.sandbox.testbed.Testbed;
 import io.raceproof.stores.api.StoreSet;
 import java.util.Objects;
@@ -33,14 +35,9 @@ import org.slf4j.LoggerFactory;
  * Proves a race without its callers where they are many, or fail in the sandbox. Only a race that
  * production showed counts then, because that record stands in for the callers. Its bundle holds
  * the cut traces. Not thread-safe.
- *
- * @param prover decides a candidate from its roots
  */
 public record CallerBypass(
-    Testbed testbed,
-    StoreSet stores,
-    Declarations declarations,
-    BiFunction<Candidate, ReaderSource, RawVerdict> prover) {
+    Testbed testbed, StoreSet stores, Declarations declarations, RootProver prover) {
   private static final Logger LOGGER = LoggerFactory.getLogger(CallerBypass.class);
 
   /** A fix is often a lock or a retry in a near caller, which a rerun sees only if it is kept. */
@@ -48,6 +45,17 @@ public record CallerBypass(
 
   /** Fewer callers cost little, and give the report the client's own endpoint. */
   private static final int MIN_OMITTED_PROCESS_COUNT = 3;
+
+  /** Applies {@code search} to a candidate, and prepares the minimization of its proof. */
+  public interface RootProver {
+    RawVerdict proveCandidate(
+        Candidate candidate, ReaderSource readers, BiFunction<Prover, Candidate, Verdict> search);
+  }
+
+  /** Ends the search below a long chain at an anomaly for which no proof holds there. */
+  private static final class UnprovenAnomalyException extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+  }
 
   public RawVerdict proveCandidate(Candidate candidate, ReaderSource readers) {
     Optional<CallerCut> deepest = findDeepestCut(candidate);
@@ -59,11 +67,11 @@ public record CallerBypass(
     if (report.isPresent()) {
       return report.get();
     }
-    RawVerdict whole = prover.apply(candidate, readers);
+    RawVerdict whole = prover.proveCandidate(candidate, readers, Prover::proveCandidate);
     return deepest
         .filter(cut -> mayHideProof(whole.verdict()))
         .flatMap(cut -> findCutBelowFault(cut, candidate))
-        .flatMap(cut -> proveBelowCut(cut, candidate, readers))
+        .flatMap(cut -> proveBelowCut(cut, candidate, readers, Prover::proveCandidate))
         .orElse(whole);
   }
 
@@ -113,16 +121,41 @@ public record CallerBypass(
       // A serial order will refuse one actor, so the callers have to show that they relay that.
       testbed.startProcessesIfIdle(cut.plan().liveSet().getOrigins());
     }
-    return proveBelowCut(cut, candidate, readers)
-        .filter(raw -> isReportOfWholeTraces(raw.verdict(), cut));
+    try {
+      return proveBelowCut(
+              cut,
+              candidate,
+              readers,
+              (inner, subtrees) ->
+                  inner.searchReport(subtrees, anomaly -> prepareCallers(cut, anomaly)))
+          .filter(raw -> isReportOfWholeTraces(raw.verdict(), cut));
+    } catch (UnprovenAnomalyException e) {
+      return Optional.empty();
+    }
+  }
+
+  /**
+   * Starts the callers beside the reproduction if they will have to run. Only a report counts below
+   * the cut, so an unproven anomaly is left to the search of the whole traces.
+   */
+  private void prepareCallers(CallerCut cut, Judgment.Anomalous anomaly) {
+    if (!anomaly.isProven()) {
+      throw new UnprovenAnomalyException();
+    }
+    if (!CallerRecord.hasInvariantResponses(anomaly.certificate())) {
+      testbed.prepareProcesses(cut.plan().liveSet().getOrigins());
+    }
   }
 
   private Optional<RawVerdict> proveBelowCut(
-      CallerCut cut, Candidate candidate, ReaderSource readers) {
+      CallerCut cut,
+      Candidate candidate,
+      ReaderSource readers,
+      BiFunction<Prover, Candidate, Verdict> search) {
     if (!new CallerRecord(cut).showsNoReaction()) {
       return Optional.empty();
     }
-    RawVerdict raw = prover.apply(cut.applyTo(candidate), cut.applyTo(readers));
+    RawVerdict raw = prover.proveCandidate(cut.applyTo(candidate), cut.applyTo(readers), search);
     LOGGER.debug(
         "below {} callers: {}", cut.countCallers(), raw.verdict().getClass().getSimpleName());
     return isObserved(raw.verdict()) ? Optional.of(raw) : Optional.empty();

@@ -13,6 +13,7 @@ import io.raceproof.replay.plan.HttpFields;
 import io.raceproof.replay.plan.InertKeys;
 import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.plan.ResponseShapes;
+import io.raceproof.stores.api.StoreDrivers;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -58,7 +59,7 @@ record CallerRecord(CallerCut cut) {
                       event ->
                           event.accesses().stream()
                               .anyMatch(access -> access.resource().overlaps(plan.contested())))
-                  .map(event -> event.operation().request().toUtf8()));
+                  .map(CallerRecord::describeCommand));
       words.retainAll(collectBodyWords(cut.getEntry(actor)));
       if (!collectBodyWords(plan.actors().roots().get(actor)).containsAll(words)) {
         return false;
@@ -81,6 +82,13 @@ record CallerRecord(CallerCut cut) {
         .filter(step -> step.execution() == RunStep.Execution.INJECTED)
         .filter(step -> Events.isHttpExchange(step.event()))
         .map(step -> Map.entry(step.actorIndex(), ResponseShapes.describeShape(step.event())));
+  }
+
+  /** The encoded request also has lengths and counts, which are no data. */
+  private static String describeCommand(Event event) {
+    return StoreDrivers.findDriver(event.operation().protocol())
+        .map(driver -> driver.describeOperation(event))
+        .orElseGet(() -> event.operation().request().toUtf8());
   }
 
   /** Omits the constant words of the route. */

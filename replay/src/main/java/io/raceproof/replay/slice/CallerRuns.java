@@ -20,6 +20,7 @@ import io.raceproof.sandbox.testbed.Testbed;
 import io.raceproof.stores.api.StoreSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -61,7 +62,8 @@ record CallerRuns(Testbed testbed, StoreSet stores) {
         context -> {
           for (Run inner : references) {
             RunResult outer =
-                Scheduler.executeSchedule(context, Schedule.ofReference(inner.actorOrder()), false);
+                Scheduler.executeSchedule(
+                    context, Schedule.ofReference(translateOrder(plan, inner)), false);
             if (outer.doubt() != null
                 || !isRelayed(plan, certificate.suspect(), inner, outer.run())) {
               return false;
@@ -69,6 +71,21 @@ record CallerRuns(Testbed testbed, StoreSet stores) {
           }
           return true;
         });
+  }
+
+  /**
+   * Returns the actors of {@code plan} in the order of {@code inner}. Each plan numbers its actors
+   * by the starts of its own roots, and one request may overtake the other between the two.
+   */
+  private static List<Integer> translateOrder(ReplayPlan plan, Run inner) {
+    return plan.listActors().stream()
+        .sorted(
+            Comparator.comparingInt(
+                actor ->
+                    findRootStep(inner, plan.actors().roots().get(actor))
+                        .map(step -> inner.actorOrder().indexOf(step.actorIndex()))
+                        .orElse(actor)))
+        .toList();
   }
 
   private boolean passesTest(ReplayPlan plan, RunTest test) {
@@ -96,7 +113,9 @@ record CallerRuns(Testbed testbed, StoreSet stores) {
               .run();
       if (listContestedSites(plan, run).isEmpty()
           || (!isServerError(plan.actors().roots().get(actor))
-              && findResponse(run, actor).filter(CallerRuns::isServerError).isPresent())) {
+              && findResponse(run, plan.actors().roots().get(actor))
+                  .filter(CallerRuns::isServerError)
+                  .isPresent())) {
         return false;
       }
     }
@@ -109,8 +128,8 @@ record CallerRuns(Testbed testbed, StoreSet stores) {
     for (int actor : plan.listActors()) {
       Event root = plan.actors().roots().get(actor);
       if (!Events.isHttpExchange(root)
-          || findShape(inner, actor).equals(findShape(suspect, actor))
-              != findShape(outer, actor).equals(Optional.of(ResponseShapes.describeShape(root)))) {
+          || findShape(inner, root).equals(findShape(suspect, root))
+              != findShape(outer, root).equals(Optional.of(ResponseShapes.describeShape(root)))) {
         return false;
       }
     }
@@ -135,16 +154,19 @@ record CallerRuns(Testbed testbed, StoreSet stores) {
         .toList();
   }
 
-  private static Optional<Map<String, String>> findShape(Run run, int actor) {
-    return findResponse(run, actor).map(ResponseShapes::describeShape);
+  private static Optional<Map<String, String>> findShape(Run run, Event root) {
+    return findResponse(run, root).map(ResponseShapes::describeShape);
   }
 
-  private static Optional<Event> findResponse(Run run, int actor) {
+  private static Optional<Event> findResponse(Run run, Event root) {
+    return findRootStep(run, root).map(RunStep::event).filter(Events::isHttpExchange);
+  }
+
+  /** Finds the entry at which {@code run} entered the trace of {@code root}. */
+  private static Optional<RunStep> findRootStep(Run run, Event root) {
     return run.steps().stream()
-        .filter(
-            step -> step.execution() == RunStep.Execution.INJECTED && step.actorIndex() == actor)
-        .map(RunStep::event)
-        .filter(Events::isHttpExchange)
+        .filter(step -> step.execution() == RunStep.Execution.INJECTED)
+        .filter(step -> step.event().position().traceId() == root.position().traceId())
         .findFirst();
   }
 

@@ -1,8 +1,7 @@
 package io.raceproof.replay.worker;
 
-import io.raceproof.replay.host.HostMessage;
-import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.witness.ReaderSource;
+import io.raceproof.replay.host.HostMessage;
 import io.raceproof.replay.proof.DismissalStore;
 import java.util.function.Consumer;
 
@@ -12,7 +11,9 @@ import java.util.function.Consumer;
  * @param earlyProofListener receives a proof while the host minimizes it
  */
 record JobSources(
-    ReaderSource readers, DismissalStore dismissals, Consumer<HostMessage.EarlyProof> earlyProofListener) {
+    ReaderSource readers,
+    DismissalStore dismissals,
+    Consumer<HostMessage.EarlyProof> earlyProofListener) {
   static JobSources of(ReaderSource readers) {
     return new JobSources(readers, DismissalStore.NONE, proof -> {});
   }

@@ -95,10 +95,18 @@ public record SandboxOptions(
    * cannot see how much of a container's limit is free, so there it keeps to its share.
    */
   long getBurstMemoryBytes() {
-    boolean limitedByContainer = getMemoryBudgetBytes() < MachineLoad.getTotalMemoryBytes() * 0.45;
-    return limitedByContainer
+    return isLimitedByContainer()
         ? getSlotMemoryBytes()
         : Math.max(getSlotMemoryBytes(), getMemoryBudgetBytes() / 2);
+  }
+
+  /** Whether the machine has memory for a sandbox beyond {@link #slotCount}. */
+  boolean hasMemoryForExtraSlot() {
+    return !isLimitedByContainer() && MachineLoad.hasSpareMemory();
+  }
+
+  private static boolean isLimitedByContainer() {
+    return getMemoryBudgetBytes() < MachineLoad.getTotalMemoryBytes() * 0.45;
   }
 
   /**

@@ -1,6 +1,5 @@
 package io.raceproof.replay.worker;
 
-import io.raceproof.replay.host.HostMessage;
 import io.raceproof.protocol.cluster.CollectorDirectory;
 import io.raceproof.protocol.cluster.ReplayInputs;
 import io.raceproof.protocol.cluster.ReplayJob;
@@ -10,15 +9,15 @@ import io.raceproof.protocol.config.Configuration;
 import io.raceproof.protocol.config.ServiceEntry;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.finding.Decision;
+import io.raceproof.protocol.finding.Evidence;
 import io.raceproof.protocol.finding.FindingState;
-import io.raceproof.protocol.finding.Proof;
-import io.raceproof.protocol.finding.ProofPreview;
 import io.raceproof.protocol.finding.Reporting;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.io.Timeline;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.Witness;
+import io.raceproof.replay.host.HostMessage;
 import io.raceproof.replay.host.RecordedBuilds;
 import io.raceproof.replay.proof.ProvenCauses;
 import io.raceproof.sandbox.archive.ArchiveCache;
@@ -28,19 +27,15 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -49,7 +44,6 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -81,11 +75,7 @@ public final class SandboxWorker implements AutoCloseable {
   private final ConflictQueues<LeasedJob> conflicts = new ConflictQueues<>();
   private final SandboxOptions options;
 
-  /** The open sandboxes. A preemption removes and closes one, and its job adds a new one. */
-  private final Set<Sandbox> slots = ConcurrentHashMap.newKeySet();
-
-  /** Most recently used first. Only the dispatcher removes elements. */
-  private final BlockingDeque<Sandbox> idleSlots;
+  private final SlotPool slots;
 
   /** The id of each busy slot's job. Guards a slot's changes from busy to idle or preempted. */
   private final Map<Sandbox, Long> leasedJobIds = new ConcurrentHashMap<>();
@@ -130,8 +120,11 @@ public final class SandboxWorker implements AutoCloseable {
     archives =
         new ArchiveCache(dataDirectory.toAbsolutePath().resolve("class-archives"), isolation);
     this.options = options;
-    Stream.generate(this::createSlot).limit(options.slotCount()).forEach(slots::add);
-    idleSlots = new LinkedBlockingDeque<>(slots);
+    slots =
+        new SlotPool(
+            options.slotCount(),
+            () -> new Sandbox(options, archives, builds),
+            options::hasMemoryForExtraSlot);
   }
 
   public void start() {
@@ -141,7 +134,11 @@ public final class SandboxWorker implements AutoCloseable {
   }
 
   public Status getStatus() {
-    return new Status(isolation, options.slotCount(), leasedJobIds.size(), completedJobCount.get());
+    return new Status(
+        isolation,
+        options.slotCount(),
+        Math.min(options.slotCount(), leasedJobIds.size()),
+        completedJobCount.get());
   }
 
   public int countUsableSlots() {
@@ -152,13 +149,13 @@ public final class SandboxWorker implements AutoCloseable {
   @Override
   public void close() {
     threads.shutdownNow();
-    slots.forEach(Sandbox::close);
+    slots.listOpenSlots().forEach(Sandbox::close);
     archives.close();
   }
 
   private void prepareHosts() {
     try {
-      slots.forEach(slot -> slot.prepareHost(configuration.get()));
+      slots.listOpenSlots().forEach(slot -> slot.prepareHost(configuration.get()));
     } catch (SandboxException e) {
       LOGGER.warn("{}; {}", e.toVerdict().reason(), e.toVerdict().remedy());
     }
@@ -166,7 +163,9 @@ public final class SandboxWorker implements AutoCloseable {
 
   private void dispatchJobs() throws InterruptedException {
     while (!threads.isShutdown()) {
-      idleSlots.addFirst(idleSlots.takeFirst());
+      if (!slots.awaitSlot(Duration.ofMillis(RETRY_INTERVAL_MILLIS))) {
+        continue;
+      }
       ReplayJob job = leaseJob();
       if (job == null) {
         Thread.sleep(POLL_INTERVAL_MILLIS);
@@ -183,36 +182,25 @@ public final class SandboxWorker implements AutoCloseable {
       LeasedJob leased = new LeasedJob(job, candidate);
       waitingJobIds.add(job.jobId());
       if (conflicts.admitJob(candidate.witness(), leased)) {
-        Sandbox slot = selectSlot(candidate);
-        idleSlots.remove(slot);
-        startJob(leased, slot);
+        startJob(leased, slots.takeSlot(listServices(candidate)));
       }
     }
   }
 
   private @Nullable ReplayJob leaseJob() {
     try {
-      return queue.leaseJob(
-          workerId,
-          idleSlots.stream()
-              .flatMap(slot -> slot.getWarmServices().stream())
-              .collect(Collectors.toSet()));
+      return queue.leaseJob(workerId, slots.listWarmServices());
     } catch (IOException | RuntimeException e) {
       LOGGER.debug("cannot lease a replay job", e);
       return null;
     }
   }
 
-  private Sandbox selectSlot(Candidate candidate) {
-    Set<String> services =
-        candidate.traces().stream()
-            .flatMap(trace -> trace.events().stream())
-            .map(event -> event.origin().service())
-            .collect(Collectors.toSet());
-    return Collections.max(
-        idleSlots,
-        Comparator.comparingLong(
-            slot -> slot.getWarmServices().stream().filter(services::contains).count()));
+  private static Set<String> listServices(Candidate candidate) {
+    return candidate.traces().stream()
+        .flatMap(trace -> trace.events().stream())
+        .map(event -> event.origin().service())
+        .collect(Collectors.toSet());
   }
 
   private void runJob(LeasedJob leased, Sandbox slot) throws InterruptedException {
@@ -247,7 +235,7 @@ public final class SandboxWorker implements AutoCloseable {
                   Set.of());
       slot.checkPulls();
       readers.checkLookups();
-      if (!slots.contains(slot)) {
+      if (!slots.isOpen(slot)) {
         LOGGER.info("job {} will be repeated, because another job preempted it", job.jobId());
         return;
       }
@@ -313,14 +301,20 @@ public final class SandboxWorker implements AutoCloseable {
         .proveCandidate(candidate);
   }
 
-  /** Only an observed proof arrives here, which needs no check for {@link SchemaChanges}. */
-  private void previewProof(LeasedJob leased, Sandbox slot, CollectorReaders readers, HostMessage.EarlyProof early) {
+  /** Only an observed proof gets a preview, since that needs no check for {@link SchemaChanges}. */
+  private void previewProof(
+      LeasedJob leased, Sandbox slot, CollectorReaders readers, HostMessage.EarlyProof early) {
+    slots.markMinimizing(slot);
+    if (early.proof().evidence() != Evidence.OBSERVED) {
+      return;
+    }
     try {
-      if (decideCandidate(leased.candidate, readers, extended -> new Verdict.Reproduced(early.proof()))
+      if (decideCandidate(
+                  leased.candidate, readers, extended -> new Verdict.Reproduced(early.proof()))
               instanceof Verdict.Reproduced reproduced
           && Reporting.PROVEN.deriveState(reproduced.proof().assessment(), Decision.UNDECIDED)
               == FindingState.CONFIRMED
-          && slots.contains(slot)) {
+          && slots.isOpen(slot)) {
         queue.previewProof(workerId, leased.job.jobId(), reproduced.proof(), early.candidate());
       }
     } catch (IOException | RuntimeException e) {
@@ -342,7 +336,7 @@ public final class SandboxWorker implements AutoCloseable {
       }
     } finally {
       failedSlots.remove(slot);
-      idleSlots.addFirst(slot);
+      slots.returnSlot(slot);
     }
   }
 
@@ -369,23 +363,22 @@ public final class SandboxWorker implements AutoCloseable {
     boolean usable;
     synchronized (leasedJobIds) {
       leasedJobIds.remove(slot);
-      usable = slots.contains(slot) && !slot.hasStartFailed();
+      slots.finishJob(slot);
+      usable = slots.isOpen(slot) && !slot.hasStartFailed();
     }
     if (usable) {
       conflicts
           .finishJob(witness)
-          .ifPresentOrElse(next -> startJob(next, slot), () -> idleSlots.addFirst(slot));
+          .ifPresentOrElse(next -> startJob(next, slot), () -> slots.returnSlot(slot));
       return;
     }
     // A preemption frees the slot for other work, so the leases of the waiting jobs must expire
     // too.
     conflicts.abandonJobs(witness).forEach(waiting -> waitingJobIds.remove(waiting.job.jobId()));
-    if (slots.contains(slot)) {
+    if (slots.isOpen(slot)) {
       startTask(() -> awaitHostStart(slot));
     } else {
-      Sandbox replacement = createSlot();
-      slots.add(replacement);
-      idleSlots.addFirst(replacement);
+      slots.returnSlot(slot);
     }
   }
 
@@ -395,14 +388,10 @@ public final class SandboxWorker implements AutoCloseable {
     startTask(() -> runJob(leased, slot));
   }
 
-  private Sandbox createSlot() {
-    return new Sandbox(options, archives, builds);
-  }
-
   private void preemptJob(Sandbox slot, long jobId) {
     synchronized (leasedJobIds) {
-      if (Objects.equals(leasedJobIds.get(slot), jobId) && slots.remove(slot)) {
-        slot.close();
+      if (Objects.equals(leasedJobIds.get(slot), jobId)) {
+        slots.discardSlot(slot);
       }
     }
   }

@@ -287,10 +287,21 @@ public final class LocalTestbed implements Testbed {
 
   @Override
   public void prepareFreshProcesses() {
+    launchAhead(pool::launchSpares);
+  }
+
+  @Override
+  public void prepareProcesses(Set<Origin> laterOrigins) {
+    if (laterOrigins.stream().map(Origin::service).allMatch(this::canStartService)) {
+      launchAhead(() -> pool.launchMissingProcesses(laterOrigins));
+    }
+  }
+
+  private static void launchAhead(Runnable launch) {
     try {
-      pool.launchSpares();
+      launch.run();
     } catch (SandboxException e) {
-      // The restart repeats the attempt, and reports its failure.
+      // The start that needs the process repeats the attempt, and reports its failure.
       SandboxLog.printLine("host", e);
     }
   }

@@ -11,7 +11,7 @@ public final class MachineLoad {
   private MachineLoad() {}
 
   /** Whether a quarter of the machine's memory is available. */
-  static boolean hasSpareMemory() {
+  public static boolean hasSpareMemory() {
     return readMemoryBytes("MemAvailable") > getTotalMemoryBytes() / 4;
   }
 

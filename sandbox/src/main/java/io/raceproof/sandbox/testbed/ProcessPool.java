@@ -215,9 +215,24 @@ public final class ProcessPool {
 
   /** Whether some service has fewer processes than {@code origins} need. */
   synchronized boolean needsLaunch(Collection<Origin> origins) {
+    return !listMissingBuilds(origins).isEmpty();
+  }
+
+  /**
+   * Launches a {@code HELD} process for each that {@code origins} lack, if the memory limit allows
+   * all of them.
+   */
+  synchronized void launchMissingProcesses(Collection<Origin> origins) {
+    List<ServiceBuild> missing = listMissingBuilds(origins);
+    if (computeFreeBytes(new ProcessMemory()) >= missing.size() * STARTING_PROCESS_BYTES) {
+      missing.forEach(build -> launchProcess(build, Map.of()).holdStartup());
+    }
+  }
+
+  private List<ServiceBuild> listMissingBuilds(Collection<Origin> origins) {
     List<ServiceBuild> needed = new ArrayList<>(origins.stream().map(builds::selectBuild).toList());
     listProcesses(ServiceProcess::isAlive).forEach(process -> needed.remove(process.getBuild()));
-    return !needed.isEmpty();
+    return needed;
   }
 
   /** Moves each origin to the next assigned process with its build and settings. */

@@ -79,6 +79,12 @@ public interface Testbed {
    */
   void prepareFreshProcesses();
 
+  /**
+   * As {@link #prepareFreshProcesses}, for those of {@code origins} that a later {@link
+   * #startProcesses} would have to launch.
+   */
+  void prepareProcesses(Set<Origin> origins);
+
   /** As {@link #restartProcesses}, and uses idle cores to start spares for the next restarts. */
   void restartProcessesWithSpares();
 

@@ -13,10 +13,12 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -28,6 +30,7 @@ import redis.clients.jedis.Jedis;
 /** Checkouts cross six services that all share keys, and their replays run only a few of them. */
 class SlicedCheckoutIT extends ServiceFixture {
   private static final int BALANCE = 100;
+  private static final Duration HEAD_START = Duration.ofMillis(50);
 
   private final int redisPort = servicePort + 9;
   private final HttpClient client = HttpClient.newHttpClient();
@@ -39,6 +42,7 @@ class SlicedCheckoutIT extends ServiceFixture {
     raceUntil("lost", 30, 30, 70);
     raceUntil("chain-lost", 30, 30, 70);
     raceUntil("chain-oversold", 60, 70, -30);
+    raceUntil("chain-overtaken", CheckoutShop.OVERTAKEN_AMOUNT, 70, -31);
     raceUntil("chain-forced", 60, 70, -30);
     raceUntil("oversold", 60, 70, -30);
     raceUntil("guarded", 30, 30, 70);
@@ -55,7 +59,7 @@ class SlicedCheckoutIT extends ServiceFixture {
                   .contains("lost", "chain-lost", "chain-oversold", "oversold", "delayed", "copied")
                   .doesNotContain("serialized");
               assertThat(listKeys(findings, "confirmed"))
-                  .contains("lost", "chain-lost", "chain-oversold", "oversold")
+                  .contains("lost", "chain-lost", "chain-oversold", "chain-overtaken", "oversold")
                   .doesNotContain("guarded", "chain-forced");
               assertThat(listKeys(findings, "refuted")).contains("lost-cache");
               assertThat(listKeys(findings, "refuted|inconclusive")).contains("serialized");
@@ -65,6 +69,7 @@ class SlicedCheckoutIT extends ServiceFixture {
     assertThat(listLiveServices("oversold")).containsOnly("gateway", "wallet");
     assertThat(listLiveServices("chain-lost")).containsOnly("turns", "ledger", "wallet");
     assertThat(listLiveServices("chain-oversold")).containsOnly("turns", "ledger", "wallet");
+    assertThat(listLiveServices("chain-overtaken")).containsOnly("turns", "ledger", "wallet");
     assertThat(rerunReport("oversold", configuration)).isEqualTo(1);
     assertThat(rerunReport("chain-lost", configuration)).isEqualTo(1);
     assertThat(rerunReport("chain-oversold", configuration)).isEqualTo(1);
@@ -131,14 +136,21 @@ class SlicedCheckoutIT extends ServiceFixture {
     URI uri = URI.create("http://127.0.0.1:" + servicePort + "/" + scenario + "/checkout/" + id);
     try (Jedis redis = new Jedis("127.0.0.1", redisPort)) {
       redis.set(scenario + ":" + id, Integer.toString(BALANCE));
-      Stream.of(firstAmount, secondAmount)
-          .map(amount -> HttpRequest.BodyPublishers.ofString(amount.toString()))
-          .map(body -> HttpRequest.newBuilder(uri).POST(body).build())
-          .map(request -> client.sendAsync(request, HttpResponse.BodyHandlers.discarding()))
-          .toList()
-          .forEach(CompletableFuture::join);
+      CompletableFuture<?> first = sendOrder(uri, firstAmount);
+      if (firstAmount == CheckoutShop.OVERTAKEN_AMOUNT) {
+        LockSupport.parkNanos(HEAD_START.toNanos());
+      }
+      CompletableFuture.allOf(first, sendOrder(uri, secondAmount)).join();
       return Integer.parseInt(redis.get(scenario + ":" + id));
     }
+  }
+
+  private CompletableFuture<?> sendOrder(URI uri, int amount) {
+    return client.sendAsync(
+        HttpRequest.newBuilder(uri)
+            .POST(HttpRequest.BodyPublishers.ofString(Integer.toString(amount)))
+            .build(),
+        HttpResponse.BodyHandlers.discarding());
   }
 
   private JsonNode saveFindings() throws IOException {

@@ -23,9 +23,10 @@ record ExampleProbes(Comparison comparison) {
    */
   Stream<Contrast> streamDependentReaders(
       Cell cell, BiPredicate<Observation, Observation> difference) {
-    return new Probes(comparison)
-        .listReaders(cell).stream()
-            .flatMap(reader -> findContrast(reader, cell, difference).stream());
+    Probes probes = new Probes(comparison);
+    return probes.listReaders(cell).stream()
+        .filter(reader -> !probes.isStubbed(reader, cell))
+        .flatMap(reader -> findContrast(reader, cell, difference).stream());
   }
 
   private Optional<Contrast> findContrast(
@@ -48,7 +49,8 @@ record ExampleProbes(Comparison comparison) {
   }
 
   boolean canTest(Reader reader, Cell cell) {
-    return observeExample(reader).flatMap(example -> findCounterpart(example, cell)).isPresent();
+    return !new Probes(comparison).isStubbed(reader, cell)
+        && observeExample(reader).flatMap(example -> findCounterpart(example, cell)).isPresent();
   }
 
   private Optional<Observation> observeExample(Reader reader) {

@@ -341,7 +341,15 @@ public record Probes(Comparison comparison) {
                     || Tokens.collectWords(other.key()).containsAll(names));
   }
 
+  /** Such a reader would start its processes, and then never reach {@code cell}. */
+  boolean isStubbed(Reader reader, Cell cell) {
+    return comparison.getLaboratory().stubsAccesses(reader, comparison.findConcreteKey(cell));
+  }
+
   Optional<BoundProbe> bindReader(Reader reader, Cell cell) {
+    if (isStubbed(reader, cell)) {
+      return Optional.empty();
+    }
     Event root = reader.trace().findRootEntry().orElseThrow();
     // A job may handle recent changes, or only those that have been waiting.
     List<Duration> delays =

@@ -6,8 +6,10 @@ import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Resource;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.ServiceLoader;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The kinds of store and broker on the class path. */
@@ -15,11 +17,14 @@ public final class StoreDrivers {
   private static final List<ServerDriver> DRIVERS =
       ServiceLoader.load(ServerDriver.class).stream().map(ServiceLoader.Provider::get).toList();
 
+  private static final Map<Protocol, ServerDriver> DRIVERS_BY_PROTOCOL =
+      DRIVERS.stream().collect(Collectors.toMap(ServerDriver::getProtocol, driver -> driver));
+
   private StoreDrivers() {}
 
   /** Returns the driver for {@code protocol}, or empty if that is no store's or broker's. */
   public static Optional<ServerDriver> findDriver(Protocol protocol) {
-    return DRIVERS.stream().filter(driver -> driver.getProtocol() == protocol).findFirst();
+    return Optional.ofNullable(DRIVERS_BY_PROTOCOL.get(protocol));
   }
 
   /**
@@ -34,7 +39,7 @@ public final class StoreDrivers {
   }
 
   public static Optional<StoreDriver> findStoreDriver(Protocol protocol) {
-    return streamStoreDrivers().filter(driver -> driver.getProtocol() == protocol).findFirst();
+    return findDriver(protocol).filter(StoreDriver.class::isInstance).map(StoreDriver.class::cast);
   }
 
   /** Returns the driver of a publish or a delivery. */
