@@ -43,6 +43,7 @@ final class TraceClosure {
   private final Witness offeredWitness;
   private final Map<EventKey, Event> fetchedEvents = new LinkedHashMap<>();
   private final Map<Long, Map<StepPath, Event>> eventsByTrace = new HashMap<>();
+  private final Map<Long, Trace> sortedTraces = new HashMap<>();
   private final Map<Long, List<Event>> eventsByMessage = new HashMap<>();
   private final List<Long> traceIds = new ArrayList<>();
   private final List<Link> links = new ArrayList<>();
@@ -84,6 +85,7 @@ final class TraceClosure {
             StoreAliases.unifyStores(fetchedEvents.values(), offeredWitness.keyHash()));
     witness = separation.witness();
     eventsByTrace.clear();
+    sortedTraces.clear();
     eventsByMessage.clear();
     byteCount = 0;
     otherAttempts = CopiedRequests.findOtherAttempts(witness, separation.events());
@@ -156,7 +158,9 @@ final class TraceClosure {
   }
 
   Trace getTrace(long traceId) {
-    return new Trace(traceId, List.copyOf(eventsByTrace.getOrDefault(traceId, Map.of()).values()));
+    return sortedTraces.computeIfAbsent(
+        traceId,
+        id -> new Trace(id, List.copyOf(eventsByTrace.getOrDefault(id, Map.of()).values())));
   }
 
   private void computeClosure() {

@@ -2,23 +2,17 @@ package io.raceproof.collector.lookup;
 
 import io.raceproof.collector.log.BatchLog;
 import io.raceproof.collector.log.LogEntry;
-import io.raceproof.collector.peer.LookupKey;
 import io.raceproof.collector.peer.PeerMessage;
 import io.raceproof.protocol.batch.Batch;
 import io.raceproof.protocol.batch.BatchId;
 import io.raceproof.protocol.codec.FormatException;
 import io.raceproof.protocol.event.Event;
-import io.raceproof.protocol.event.EventId;
-import io.raceproof.protocol.event.LinkIds;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,7 +21,6 @@ import org.slf4j.LoggerFactory;
 /** Reads the batches of one lookup, in slices. One thread at a time may use it. */
 final class LookupRead {
   private static final Logger LOGGER = LoggerFactory.getLogger(LookupRead.class);
-  private static final int MAX_MESSAGE_EVENT_COUNT = 16;
 
   /** Takes a few milliseconds to decode, for which a more urgent lookup waits. */
   private static final int SLICE_BYTES = 1 << 20;
@@ -41,7 +34,7 @@ final class LookupRead {
   private final List<BatchId> read = new ArrayList<>();
   private final List<BatchId> unread;
   private final List<LogEntry> corrupt = new ArrayList<>();
-  private List<Event> linkedEvents = List.of();
+  private final NearestLinks links;
   private long traceBytes;
   private boolean full;
 
@@ -57,6 +50,7 @@ final class LookupRead {
     this.entries = entries.iterator();
     this.searches = searches;
     unread = new ArrayList<>(skipped);
+    links = new NearestLinks(request.keys());
     request.keys().forEach(key -> ids.add(key.id()));
   }
 
@@ -70,7 +64,7 @@ final class LookupRead {
     if (entries.hasNext()) {
       return Optional.empty();
     }
-    events.addAll(linkedEvents);
+    events.addAll(links.listEvents());
     searches.forEach(search -> events.addAll(search.readMatches()));
     return Optional.of(
         new PeerMessage.LookupReply(
@@ -91,36 +85,14 @@ final class LookupRead {
         matches.stream()
             .collect(Collectors.partitioningBy(event -> ids.contains(event.position().traceId())));
     List<Event> traceEvents = byTraceMatch.getOrDefault(true, List.of());
-    List<Event> nearest =
-        addNearestLinks(request.keys(), linkedEvents, byTraceMatch.getOrDefault(false, List.of()));
     traceBytes += LookupResult.countBytes(traceEvents);
-    full = traceBytes + LookupResult.countBytes(nearest) > request.maxReplyBytes();
+    full =
+        !links.tryAddEvents(
+            byTraceMatch.getOrDefault(false, List.of()), request.maxReplyBytes() - traceBytes);
     (full ? unread : read).add(entry.getBatchId());
     if (!full) {
       events.addAll(traceEvents);
-      linkedEvents = nearest;
     }
-  }
-
-  /** Returns, for each key, the events of {@code kept} and {@code added} that are nearest to it. */
-  private static List<Event> addNearestLinks(
-      List<LookupKey> keys, List<Event> kept, List<Event> added) {
-    if (added.isEmpty()) {
-      return kept;
-    }
-    Map<EventId, Event> distinct = new LinkedHashMap<>();
-    Stream.concat(kept.stream(), added.stream())
-        .forEach(event -> distinct.putIfAbsent(event.getId(), event));
-    return keys.stream()
-        .flatMap(
-            key ->
-                distinct.values().stream()
-                    .filter(event -> LinkIds.streamIds(event).anyMatch(id -> id == key.id()))
-                    .sorted(
-                        Comparator.comparingLong(
-                            event -> Math.abs(event.position().startMicros() - key.nearMicros())))
-                    .limit(MAX_MESSAGE_EVENT_COUNT))
-        .toList();
   }
 
   /**

@@ -23,32 +23,27 @@ final class OperationSearch {
   private final BatchLog log;
   private final LookupKey key;
   private final OperationQuery query;
-  private final List<LogEntry> entries;
+  private final List<LogEntry> unindexedEntries;
+  private final List<LogEntry> indexedEntries;
 
-  /** Selects the batches, on the collector's thread. */
+  /** Lists the batches, on the collector's thread. */
   OperationSearch(BatchLog log, LookupKey key) {
     this.log = log;
     this.key = key;
     query = new OperationQuery(key.emitterId(), key.id());
-    Stream<LogEntry> nearest =
-        log
-            .listEntries(
-                entry ->
-                    entry.isOwned()
-                        && (query.coversAllEmitters()
-                            || entry.getBatchId().emitterId() == key.emitterId())
-                        && entry.getEventCount() > 0)
-            .stream()
-            .sorted(
-                Comparator.comparingLong(
-                    entry -> Math.abs(entry.getCreatedMicros() - key.nearMicros())))
-            .limit(MAX_UNINDEXED_BATCH_COUNT);
-    Stream<LogEntry> indexed =
+    unindexedEntries =
+        log.listEntries(
+            entry ->
+                entry.isOwned()
+                    && (query.coversAllEmitters()
+                        || entry.getBatchId().emitterId() == key.emitterId())
+                    && entry.getEventCount() > 0);
+    indexedEntries =
         query.findIndexedId().stream()
             .boxed()
             .flatMap(id -> log.findEntries(id, key.fromMicros()))
-            .filter(LogEntry::isOwned);
-    entries = Stream.concat(nearest, indexed).distinct().toList();
+            .filter(LogEntry::isOwned)
+            .toList();
   }
 
   static List<Event> selectNearest(List<Event> events, long nearMicros) {
@@ -63,6 +58,13 @@ final class OperationSearch {
 
   /** Reads the batches until enough events match, on any thread. */
   List<Event> readMatches() {
+    Stream<LogEntry> nearest =
+        unindexedEntries.stream()
+            .sorted(
+                Comparator.comparingLong(
+                    entry -> Math.abs(entry.getCreatedMicros() - key.nearMicros())))
+            .limit(MAX_UNINDEXED_BATCH_COUNT);
+    List<LogEntry> entries = Stream.concat(nearest, indexedEntries.stream()).distinct().toList();
     // The order of batches from several emitters is not that of their events.
     int sufficientCount = query.coversAllEmitters() ? Integer.MAX_VALUE : MAX_EVENT_COUNT;
     List<Event> matches = new ArrayList<>();
