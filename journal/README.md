@@ -133,4 +133,6 @@ Each entry records one design decision or measurement: the problem, the options 
 - [An independent check of the agent](agent-independent-check.md)
 - [Independent check of the changes since 3e4ec1ee](independent-checks.md)
 - [Review of changed tests](test-review.md)
+- [One pool for all tests](test-pool.md)
+- [One script starts every store](store-script.md)
 - [Known bugs without an entry of their own](remaining-rows.md)
