@@ -29,6 +29,10 @@ import org.jspecify.annotations.Nullable;
 final class LettuceCommands {
   private static final VarHandle CODEC;
 
+  /** Lettuce takes a temporary buffer for each argument, which the default one makes natively. */
+  private static final UnpooledByteBufAllocator HEAP_ALLOCATOR =
+      new UnpooledByteBufAllocator(false);
+
   /** The commands that change a connection's state or block it, which must always be seen. */
   private static final Pattern SESSION_COMMANDS =
       Pattern.compile(
@@ -117,7 +121,7 @@ final class LettuceCommands {
   /** The buffer wraps an array, which needs no release. */
   private static Encoding encodeCommand(
       io.lettuce.core.protocol.RedisCommand<?, ?, ?> command, int maxBytes) {
-    ByteBuf buffer = new UnpooledHeapByteBuf(UnpooledByteBufAllocator.DEFAULT, 128, maxBytes);
+    ByteBuf buffer = new UnpooledHeapByteBuf(HEAP_ALLOCATOR, 128, maxBytes);
     try {
       command.encode(buffer);
       return new Encoding(buffer, null, new MemoryAccount());

@@ -1,6 +1,7 @@
 package io.raceproof.agent.hook.reactornetty;
 
 import io.raceproof.agent.context.Activation;
+import io.raceproof.agent.context.AsyncContext;
 import io.raceproof.agent.context.Call;
 import io.raceproof.agent.util.WeakIdentityMap;
 import io.raceproof.agent.weave.Advice.After;
@@ -34,7 +35,13 @@ final class ReactorNettyAdvice {
 
   @Before(type = CONNECT, method = "subscribe(Lreactor/core/CoreSubscriber;)", replaceArgument = 0)
   static CoreSubscriber<Object> beginCall(@Argument(0) CoreSubscriber<Object> subscriber) {
-    Call call = Call.begin();
+    AsyncContext context = AsyncContext.getCurrent();
+    Call call;
+    // Only Reactor's operators subscribe to this publisher, so a stack walk would find no frame.
+    try (Activation ignored =
+        context == null || context.getTraceId() == 0 ? null : context.activateInLibrary()) {
+      call = Call.begin();
+    }
     if (call == null) {
       SUBSCRIBING.remove();
       return subscriber;
