@@ -17,4 +17,23 @@ public record RawVerdict(Verdict verdict, @Nullable Minimization minimization) {
   static RawVerdict ofFinal(Verdict verdict) {
     return new RawVerdict(verdict, null);
   }
+
+  /** Returns this verdict with a proof that makes no report, before and after its minimization. */
+  public RawVerdict markUnwitnessed(String reason) {
+    Minimization original = minimization;
+    return new RawVerdict(
+        markUnwitnessed(verdict, reason),
+        original == null ? null : new Minimization(original.candidate, () -> markUnwitnessed(original.action.get(), reason)));
+  }
+
+  private static Verdict markUnwitnessed(Verdict verdict, String reason) {
+    return verdict instanceof Verdict.Reproduced reproduced
+            && reproduced.proof().assessment() != null
+        ? new Verdict.Reproduced(
+            reproduced
+                .proof()
+                .withAssessment(reproduced.proof().assessment().markUnwitnessed(reason)),
+            reproduced.minimizedCandidate())
+        : verdict;
+  }
 }

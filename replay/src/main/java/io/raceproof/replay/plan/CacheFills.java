@@ -126,11 +126,17 @@ final class CacheFills {
       return false;
     }
     Stream<ValueSummary> replied =
-        Stream.concat(loads.stream(), recording.findEnclosingEntry(fill).stream())
-            .filter(Events::isHttpExchange)
-            .flatMap(exchange -> HttpFields.parseResponse(exchange).values().stream())
-            .map(text -> ValueSummary.of(Bytes.ofUtf8(text)));
+        streamRepliedValues(
+            Stream.concat(loads.stream(), recording.findEnclosingEntry(fill).stream()));
     return Stream.concat(InertKeys.streamUses(loads).map(use -> use.access().before()), replied)
         .anyMatch(value::isKnownEqual);
+  }
+
+  /** Streams the fields of the responses among {@code events}. */
+  static Stream<ValueSummary> streamRepliedValues(Stream<Event> events) {
+    return events
+        .filter(Events::isHttpExchange)
+        .flatMap(exchange -> HttpFields.parseResponse(exchange).values().stream())
+        .map(text -> ValueSummary.of(Bytes.ofUtf8(text)));
   }
 }

@@ -1,5 +1,6 @@
 package io.raceproof.replay.plan;
 
+import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
@@ -92,6 +93,11 @@ public final class InertKeys {
 
   public boolean contains(Resource resource) {
     return rolesByKey.containsKey(resource.withoutField());
+  }
+
+  /** Whether {@code event} is a call or a write that its request makes after a cache hit too. */
+  public boolean isAction(Event event) {
+    return (event.kind() == EventKind.CALL || Events.isWrite(event)) && !followsCacheMiss(event);
   }
 
   /** Whether {@code event} loads or stores the value of a cache fill. */

@@ -193,6 +193,24 @@ public final class LiveSet {
     return true;
   }
 
+  /** Lists the commands whose handlers must run for a proof. See {@link OrderDependence}. */
+  public List<Event> listOrderDependentCommands() {
+    return new OrderDependence(source, inertKeys).listCommands();
+  }
+
+  /** Makes the handlers of those commands live where it can, and returns whether that added any. */
+  public boolean addOrderDependentHandlers() {
+    List<Event> stubbed =
+        listOrderDependentCommands().stream()
+            .filter(command -> !contains(command) && canRun(command))
+            .toList();
+    stubbed.forEach(this::addPathTo);
+    if (!stubbed.isEmpty()) {
+      addDependents();
+    }
+    return !stubbed.isEmpty();
+  }
+
   /** Makes the callees of the recorded {@code calls} live, if {@link Scope#WHOLE} runs them. */
   boolean addWholeCallees(List<Event> calls) {
     LiveSet whole = new LiveSet(source, Scope.WHOLE);

@@ -1,5 +1,10 @@
 package io.raceproof.replay.plan;
 
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.ValueSummary;
+import java.util.stream.Stream;
+import java.util.regex.Pattern;
+import java.util.List;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.http.HttpHeader;
 import io.raceproof.protocol.http.RecordedResponse;
@@ -10,6 +15,12 @@ import java.util.Map;
 /** Describes what the response of an HTTP entry tells its caller. */
 public final class ResponseShapes {
   private static final String STATUS_NAME = "status";
+  private static final Pattern TRANSPORT_HEADER =
+      Pattern.compile("(?i)header\\.(date|content-length)\\[\\d+]");
+  private static final Pattern INTEGER = Pattern.compile("-?\\d+");
+
+  /** A stored value may equal these by chance. */
+  private static final Pattern FLAG = Pattern.compile("[01]");
 
   private ResponseShapes() {}
 
@@ -26,6 +37,38 @@ public final class ResponseShapes {
         (name, value) ->
             ownValues.contains(value) || value.chars().anyMatch(Character::isDigit) ? "" : value);
     return addStatus(fields, entry);
+  }
+
+  /** As {@link #describeResponse}, without its date, its length and the values of its request. */
+  static Map<String, String> describeOwnContent(Event entry) {
+    Collection<String> ownValues = HttpFields.parseRequest(entry).values();
+    Map<String, String> fields = parseFieldsAndHeaders(entry);
+    fields.keySet().removeIf(name -> TRANSPORT_HEADER.matcher(name).matches());
+    fields.replaceAll((name, value) -> ownValues.contains(value) ? "" : value);
+    return addStatus(fields, entry);
+  }
+
+  /**
+   * As {@link #describeShape}, but with each number that may be a result code, because none of
+   * {@code actorEvents} reads or stores it.
+   */
+  public static Map<String, String> describeDecision(Event entry, List<Event> actorEvents) {
+    List<ValueSummary> stored =
+        InertKeys.streamUses(actorEvents)
+            .flatMap(use -> Stream.of(use.access().before(), use.access().after()))
+            .toList();
+    Map<String, String> fields = describeShape(entry);
+    describeOwnContent(entry)
+        .forEach(
+            (name, value) -> {
+              if (FLAG.matcher(value).matches()
+                  || (INTEGER.matcher(value).matches()
+                      && stored.stream()
+                          .noneMatch(ValueSummary.of(Bytes.ofUtf8(value))::isKnownEqual))) {
+                fields.put(name, value);
+              }
+            });
+    return fields;
   }
 
   /** A caller may branch on a header alone, as on {@code Idempotent-Replayed}. */

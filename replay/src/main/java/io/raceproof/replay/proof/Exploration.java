@@ -69,6 +69,10 @@ final class Exploration {
 
   /** Throws {@link StateLeakException} if warm processes turn out to remember earlier runs. */
   Verdict explore() throws IOException {
+    if (!options.recordedBuild()) {
+      // The proof's references may have needed them.
+      judge.runOrderDependentHandlersLive();
+    }
     if (options.variant == null) {
       prepareProcesses();
     }

@@ -1,5 +1,6 @@
 package io.raceproof.replay.proof;
 
+import io.raceproof.protocol.finding.Assessment;
 import io.raceproof.checker.ProofChecker;
 import io.raceproof.oracle.Judgment;
 import io.raceproof.protocol.finding.Decision;
@@ -248,11 +249,39 @@ final class SuspectJudge {
   private Optional<Proof> reproduceRace(TrialJudge.JudgedRun run, Predicate<Proof> condition)
       throws IOException {
     SliceEscapedException.requireProvingScope(plan);
+    if (run.getAnomaly().isProven()) {
+      runOrderDependentHandlersLive();
+    }
     Timeline.logStage(Timeline.Stage.PROVING);
     TrialJudge judge = obtainTrial();
     return reproduction
         .reproduceHarm(judge, judge.completeJudgment(run), condition)
-        .flatMap(this::checkProof);
+        .flatMap(this::checkProof)
+        .map(this::markOrderDependentStub);
+  }
+
+  /** Throws {@link LiveSetGrewException} if a stub's reply may be wrong in a serial order. */
+  void runOrderDependentHandlersLive() {
+    if (plan.liveSet().addOrderDependentHandlers()) {
+      throw new LiveSetGrewException("a handler whose reply may depend on the order");
+    }
+  }
+
+  /** Such a stub remains if the catalog lacks its service. */
+  private Proof markOrderDependentStub(Proof proof) {
+    Assessment assessment = proof.assessment();
+    return assessment == null || assessment.proofs().isEmpty() || !assessment.isWitnessed()
+        ? proof
+        : plan.liveSet().listOrderDependentCommands().stream()
+            .filter(command -> !plan.liveSet().contains(command))
+            .findFirst()
+            .map(
+                command ->
+                    proof.withAssessment(
+                        assessment.markUnwitnessed(
+                            command.origin().service()
+                                + " did not run, and may answer otherwise when the requests do not overlap; add it and its callers to services")))
+            .orElse(proof);
   }
 
   /**

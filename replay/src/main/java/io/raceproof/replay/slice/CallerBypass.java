@@ -71,8 +71,21 @@ public record CallerBypass(
     return deepest
         .filter(cut -> mayHideProof(whole.verdict()))
         .flatMap(cut -> findCutBelowFault(cut, candidate))
-        .flatMap(cut -> proveBelowCut(cut, candidate, readers, Prover::proveCandidate))
+        .flatMap(cut -> proveBelowFault(cut, candidate, readers))
         .orElse(whole);
+  }
+
+  private Optional<RawVerdict> proveBelowFault(
+      CallerCut cut, Candidate candidate, ReaderSource readers) {
+    return proveBelowCut(cut, candidate, readers, Prover::proveCandidate)
+        .map(
+            raw ->
+                raw.verdict() instanceof Verdict.Reproduced reproduced
+                        && !new CallerRecord(cut)
+                            .isIndependent(Objects.requireNonNull(reproduced.proof().certificate()))
+                    ? raw.markUnwitnessed(
+                        "the outcome of a serial order depends on a caller that does not work in the sandbox; run raceproof doctor")
+                    : raw);
   }
 
   private Optional<CallerCut> findDeepestCut(Candidate candidate) {
@@ -142,7 +155,7 @@ public record CallerBypass(
     if (!anomaly.isProven()) {
       throw new UnprovenAnomalyException();
     }
-    if (!CallerRecord.hasInvariantResponses(anomaly.certificate())) {
+    if (!new CallerRecord(cut).isIndependent(anomaly.certificate())) {
       testbed.prepareProcesses(cut.plan().liveSet().getOrigins());
     }
   }
@@ -172,7 +185,7 @@ public record CallerBypass(
     return Reporting.PROVEN.deriveState(reproduced.proof().assessment(), Decision.UNDECIDED)
             == FindingState.CONFIRMED
         && reproduced.proof().actors().size() == cut.paths().size()
-        && (CallerRecord.hasInvariantResponses(certificate)
+        && (new CallerRecord(cut).isIndependent(certificate)
             || new CallerRuns(testbed, stores).relaysResponses(cut.plan(), certificate));
   }
 

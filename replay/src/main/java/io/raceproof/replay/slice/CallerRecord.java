@@ -1,5 +1,7 @@
 package io.raceproof.replay.slice;
 
+import java.util.function.IntFunction;
+import java.util.HashSet;
 import io.raceproof.oracle.outcome.Messages;
 import io.raceproof.oracle.outcome.Tokens;
 import io.raceproof.protocol.event.Event;
@@ -68,8 +70,52 @@ record CallerRecord(CallerCut cut) {
     return true;
   }
 
+  /**
+   * Whether the claims of {@code certificate} hold whatever the omitted code does: every run gives
+   * it the same responses, and it decides nothing by the order on a key of its own.
+   */
+  boolean isIndependent(Certificate certificate) {
+    return hasInvariantResponses(certificate) && !hasOrderDependentHandler();
+  }
+
+  /** A caller's reply and work include the subtree's, which may differ between the actors. */
+  private boolean hasOrderDependentHandler() {
+    ReplayPlan plan = cut.plan();
+    Set<Event> omitted = new HashSet<>();
+    Set<Event> callers = new HashSet<>();
+    for (int actor : plan.listActors()) {
+      omitted.addAll(cut.listOmittedEvents(actor));
+      callers.addAll(cut.listCallers(actor));
+    }
+    boolean callersAgree =
+        isSymmetric()
+            && (haveEqualDecisions(plan.actors().roots()::get)
+                || !haveEqualDecisions(cut::getEntry));
+    return plan.liveSet().listOrderDependentCommands().stream()
+        .filter(omitted::contains)
+        .anyMatch(
+            command ->
+                !callersAgree
+                    || plan.recording()
+                        .findEnclosingEntry(command)
+                        .filter(callers::contains)
+                        .isEmpty());
+  }
+
+  private boolean haveEqualDecisions(IntFunction<Event> entriesByActor) {
+    return cut.plan().listActors().stream()
+            .filter(actor -> Events.isHttpExchange(entriesByActor.apply(actor)))
+            .map(
+                actor ->
+                    ResponseShapes.describeDecision(
+                        entriesByActor.apply(actor), cut.plan().eventsByActor().get(actor)))
+            .distinct()
+            .count()
+        <= 1;
+  }
+
   /** Whether every run of {@code certificate} tells each caller the same, apart from numbers. */
-  static boolean hasInvariantResponses(Certificate certificate) {
+  private static boolean hasInvariantResponses(Certificate certificate) {
     List<Map.Entry<Integer, Map<String, String>>> expected =
         streamResponses(certificate.suspect()).toList();
     return certificate.references().stream()
@@ -102,10 +148,8 @@ record CallerRecord(CallerCut cut) {
   }
 
   private Set<Site> collectActions(int actor) {
-    InertKeys inertKeys = cut.plan().liveSet().getInertKeys();
     return cut.listOmittedEvents(actor).stream()
-        .filter(event -> event.kind() == EventKind.CALL || Events.isWrite(event))
-        .filter(event -> !inertKeys.followsCacheMiss(event))
+        .filter(cut.plan().liveSet().getInertKeys()::isAction)
         .map(Event::site)
         .collect(Collectors.toSet());
   }

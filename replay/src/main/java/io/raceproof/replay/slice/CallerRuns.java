@@ -57,7 +57,9 @@ record CallerRuns(Testbed testbed, StoreSet stores) {
         certificate.references().stream()
             .filter(run -> run.actorOrder().size() == plan.actors().size())
             .toList();
-    return passesTest(
+    var unused = plan.liveSet().addOrderDependentHandlers();
+    return plan.liveSet().listOrderDependentCommands().stream().allMatch(plan.liveSet()::contains)
+        && passesTest(
         plan,
         context -> {
           for (Run inner : references) {
