@@ -7,3 +7,6 @@ PUSH = ('sleepMillis(amount == 70 ? 100 : 200); setValue("price:" + id, amount);
         '.body(Doc.of("reference", toKey(id), "amount", amount)).retrieve().toBodilessEntity(); ')
 Case("pushedprice", **PRICE, is_harmed=lambda replies, state, calls: calls[-1][1] != state["price"], first=PUSH + "$OK;")
 Case("lockedpush", **PRICE, first="synchronized (this) { " + PUSH + "} $OK;")
+POST = PUSH.replace(".put()", ".post()")
+Case("postedprice", **PRICE, is_harmed=lambda replies, state, calls: calls[-1][1] != state["price"], first=POST + "$OK;")
+Case("lockedpost", **PRICE, first="synchronized (this) { " + POST + "} $OK;")

@@ -45,6 +45,10 @@ DeepCase("deepcallercopy", delays=(0, 0.2), is_harmed=lambda replies, state, cal
          create='setValue("sold:" + id, 20); setValue("copy:" + id, 20); $OK;', show='return Doc.of("sold", getInt("sold:" + id), "copy", getInt("copy:" + id));',
          count='return Doc.of("sold", $V.increment(toKey("sold:" + id)));',
          first='int sold = callLeaf(id, "count", body).number("sold"); ' + DELAY_FIRST + ' setValue("copy:" + id, sold); $OK;')
+DeepCase("deepcomputedcopy", delays=(0, 0.2), is_harmed=lambda replies, state, calls: state["sold"] * 15 != state["revenue"],
+         create='setValue("sold:" + id, 20); setValue("revenue:" + id, 300); $OK;', show='return Doc.of("sold", getInt("sold:" + id), "revenue", getInt("revenue:" + id));',
+         store='setValue("revenue:" + id, amount); $OK;',
+         first='int sold = $V.increment(toKey("sold:" + id)).intValue(); ' + DELAY_FIRST + ' callLeaf(id, "store", replaceAmount(body, sold * 15)); $OK;')
 DeepCase("deeplengthcopy", delays=(0, 0.2), is_harmed=lambda replies, state, calls: state["length"] != state["copy"],
          create='for (int n = 0; n < 20; n++) $L.rightPush(toKey("guests:" + id), "guest" + n); setValue("copy:" + id, 20); $OK;',
          show='return Doc.of("length", $L.size(toKey("guests:" + id)), "copy", getInt("copy:" + id));',
@@ -85,6 +89,8 @@ DeepCase("deepcounterlock", **WALLET, debit=DEBIT, enter='if ($V.increment(toKey
          first='while (!callSibling(id, "enter", body).is("held")) sleepMillis(400); try { callLeaf(id, "debit", body); } finally { callSibling(id, "leave", body); } $OK;')
 DeepCase("deepcountergate", **STOCK, reserve=RESERVE, claim='return Doc.of("rank", $V.increment(toKey("claims:" + id)));',
          first='callLeaf(id, "reserve", body); if (callSibling(id, "claim", body).number("rank") > 1) $REFUSE; ' + CHARGE + ' $OK;')
+DeepCase("deepflaggate", **STOCK, reserve=RESERVE, claim='return Doc.of("granted", $V.increment(toKey("claims:" + id)) == 1);',
+         first='callLeaf(id, "reserve", body); return Doc.of("ok", callSibling(id, "claim", body).is("granted"));')
 DeepCase("deepcallergate", **STOCK, reserve=RESERVE,
          first='callLeaf(id, "reserve", body); if ($V.increment(toKey("claims:" + id)) > 1) return Doc.of("ok", false); $OK;')
 DeepCase("deeploggate", **STOCK, reserve=RESERVE, claim='return Doc.of("rank", $L.rightPush(toKey("claims:" + id), user));',
@@ -138,4 +144,7 @@ DeepCase("deepforwardedheader", is_duplicate=True, is_harmed=has_two_charges, cr
 # A sibling refuses a repeated order by a stored document. If both copies pass it, the lost update leaves the balance of a serial order.
 DeepCase("deepdocumentguard", is_duplicate=True, debit=DEBIT, show=WALLET["show"], create='setValue("price:" + id, 45); ' + WALLET["create"],
          admit='if (getValue("order:" + order) != null) $REFUSE; int price = getInt("price:" + id); sleepMillis(300); setValue("order:" + order, toJson(Doc.of("price", price))); $OK;',
+         first='callSibling(id, "admit", body); callLeaf(id, "debit", body); $OK;')
+DeepCase("deepvalueguard", is_duplicate=True, debit=DEBIT, show=WALLET["show"], create='setValue("price:" + id, 45); ' + WALLET["create"],
+         admit='if (getValue("order:" + order) != null) $REFUSE; int price = getInt("price:" + id); sleepMillis(300); setValue("order:" + order, price); $OK;',
          first='callSibling(id, "admit", body); callLeaf(id, "debit", body); $OK;')

@@ -3,9 +3,9 @@ from model import Case
 from cases_weaklocks import ADD_TO_ROW, REPLY, ROW
 
 
-def add_case(name, setup, lock_condition):
+def add_case(name, setup, lock_condition, **options):
     lock = f'if (FIXED && {lock_condition}) queryRow("select balance from @wallets where id = ? for update", id); '
-    Case(name, **{**ROW, "create": setup + ROW["create"]}, first="return tx.execute(t -> { " + lock + ADD_TO_ROW + REPLY + " });")
+    Case(name, **{**ROW, "create": setup + ROW["create"]}, first="return tx.execute(t -> { " + lock + ADD_TO_ROW + REPLY + " });", **options)
 
 
 TRANSACTION_CONDITION = ('!redis.execute(new SessionCallback<List<Object>>() { public List<Object> execute(RedisOperations operations) {'
@@ -13,8 +13,11 @@ TRANSACTION_CONDITION = ('!redis.execute(new SessionCallback<List<Object>>() { p
 
 # Correct fixes.
 add_case("multivalue", 'setValue("locking:" + id, "on"); ', TRANSACTION_CONDITION)
-add_case("entityvalue", 'setValue("locking:" + id, "on"); ', '!"off".equals(getValue("locking:" + id))')
+add_case("globalvalue", 'setValue("locking", "on"); ', '!"off".equals(getValue("locking"))')
 add_case("entityhash", '$H.put(toKey("settings:" + id), "locale", "de"); ', '!$H.entries(toKey("settings:" + id)).containsKey("exempt")')
+
+# An entity that sends no traffic may have the value that disables the lock.
+add_case("entityvalue", 'setValue("locking:" + id, "on"); ', '!"off".equals(getValue("locking:" + id))', has_partial_fix=True)
 
 # Wrong fixes: production's value disables the lock.
 add_case("entityexempt", 'setValue("locking:" + id, "off"); ', '!"off".equals(getValue("locking:" + id))')

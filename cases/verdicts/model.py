@@ -10,12 +10,17 @@ ALIASES = {"$V": "redis.opsForValue()", "$H": "redis.<String, String>opsForHash(
 
 
 class Case:
-    """`first` and `second` race. `create` runs before them, `show` (GET) and `use` afterwards. `is_harmed` is None for correct code."""
+    """`first` and `second` race. `create` runs before them, `show` (GET) and `use` afterwards. `is_harmed` is None for correct code.
+
+    With `has_partial_fix`, the fixed build still races on data that the traffic lacks.
+    """
     services = ("checkout",)
 
-    def __init__(self, name, schema=(), is_harmed=None, is_duplicate=False, amounts=(70, 80), delays=(0, 0), declarations=None, members="", **handlers):
+    def __init__(self, name, schema=(), is_harmed=None, is_duplicate=False, amounts=(70, 80), delays=(0, 0), declarations=None, members="",
+                 has_partial_fix=False, **handlers):
         self.name, self.schema, self.is_harmed, self.is_duplicate, self.amounts = name, schema, is_harmed, is_duplicate, amounts
         self.delays, self.declarations, self.handlers, self.members = delays, declarations or {}, handlers, members
+        self.has_partial_fix = has_partial_fix
         CASES[name] = self
 
     def render_source(self):

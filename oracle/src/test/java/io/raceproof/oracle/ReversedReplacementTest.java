@@ -24,8 +24,15 @@ class ReversedReplacementTest {
   }
 
   @Test
-  void clearsCallsThatReplaceNothing() {
-    assertThat(judgeInterleavings("/events", price -> "price=" + price))
+  void doubtsAPostOfTheReplacedValueThatArrivesLast() {
+    List<Judgment> judgments = judgeInterleavings("/listings", price -> "price=" + price);
+
+    assertThat(judgments).hasSize(6).filteredOn(Judgment.Undecided.class::isInstance).hasSize(2);
+  }
+
+  @Test
+  void clearsPostsThatCopyNoStoredValue() {
+    assertThat(judgeInterleavings("/events", price -> "editor=u" + price))
         .allMatch(Judgment.Harmless.class::isInstance);
   }
 

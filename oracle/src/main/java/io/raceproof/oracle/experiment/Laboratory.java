@@ -1,5 +1,6 @@
 package io.raceproof.oracle.experiment;
 
+import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.run.Run;
 import java.util.List;
@@ -25,6 +26,11 @@ public interface Laboratory {
 
   /** Whether a trial of the same race on other data has found no repair of {@code key}. */
   default boolean isKnownUnrepaired(Resource key) {
+    return false;
+  }
+
+  /** Whether the stubbed {@code call} goes to a service whose accesses are recorded. */
+  default boolean hasWatchedCallee(Event call) {
     return false;
   }
 

@@ -1,5 +1,6 @@
 package io.raceproof.replay.experiment;
 
+import io.raceproof.protocol.event.Event;
 import com.github.luben.zstd.Zstd;
 import io.raceproof.oracle.experiment.Experiment;
 import io.raceproof.oracle.experiment.Laboratory;
@@ -210,6 +211,11 @@ public final class SandboxLaboratory implements Laboratory {
       }
     }
     return pathParameters;
+  }
+
+  @Override
+  public boolean hasWatchedCallee(Event call) {
+    return context.plan().liveSet().hasRecordedCallee(call);
   }
 
   @Override

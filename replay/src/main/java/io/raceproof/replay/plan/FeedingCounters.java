@@ -1,5 +1,10 @@
 package io.raceproof.replay.plan;
 
+import io.raceproof.stores.api.StoreDrivers;
+import io.raceproof.protocol.event.Protocol;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.oracle.outcome.Tokens;
+import java.util.stream.Stream;
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
@@ -30,8 +35,8 @@ record FeedingCounters(Set<Resource> counters, Set<Resource> targets) {
               .filter(pair -> !pair.getKey().equals(first.resource.withoutField()))
               .filter(
                   pair ->
-                      first.mayDependOn(pair.first(), source.recording(), scope)
-                          && second.mayDependOn(pair.second(), source.recording(), scope))
+                      first.mayDependOn(pair.first(), second, source.recording(), scope)
+                          && second.mayDependOn(pair.second(), first, source.recording(), scope))
               .forEach(
                   pair -> {
                     found.counters.add(pair.getKey());
@@ -55,22 +60,72 @@ record FeedingCounters(Set<Resource> counters, Set<Resource> targets) {
     return access.type() == AccessType.WRITE || access.type() == AccessType.UPDATE;
   }
 
+  private static Stream<String> streamArguments(Event event) {
+    if (event.operation().protocol() == Protocol.HTTP) {
+      return HttpFields.parseRequest(event).values().stream();
+    }
+    return Stream.of(
+        StoreDrivers.findStoreDriver(event.operation().protocol())
+            .filter(driver -> event.kind() == EventKind.COMMAND)
+            .map(driver -> driver.describeOperation(event))
+            .orElseGet(() -> event.operation().request().toUtf8()));
+  }
+
+  private static Stream<String> streamResults(Event event) {
+    return Events.isHttpExchange(event)
+        ? HttpFields.parseResponse(event).values().stream()
+        : StoreDrivers.findStoreDriver(event.operation().protocol()).stream()
+            .filter(driver -> event.kind() == EventKind.COMMAND)
+            .map(driver -> driver.describeResult(event));
+  }
+
   private record Overwrite(Event event, Resource resource, List<Event> actorEvents) {
     /**
      * A value that is no copy may be computed from the result, if its handler or a caller received
-     * that. Nearly every handler of a slice counts its requests by one, so those are exempt there.
+     * that. Nearly every handler of a slice counts its requests by one, so such a counter feeds
+     * only the values that originate in its handler.
      */
-    boolean mayDependOn(CounterResult result, Recording recording, Scope scope) {
+    boolean mayDependOn(CounterResult result, Overwrite other, Recording recording, Scope scope) {
       if (result.isCopiedBy(event)) {
         return true;
       }
-      Optional<Event> handler = recording.findEnclosingEntry(result.event());
+      Event handler = recording.findEnclosingEntry(result.event()).orElse(event);
       return result.precedes(event)
           && isBlind()
-          && (recording.streamEnclosingEntries(event).anyMatch(handler.orElse(event)::equals)
-              ? (scope == Scope.WHOLE && !result.isLength())
-                  || !result.increment().isUnitIncrement()
-              : handler.filter(result::isReturnedBy).isPresent());
+          && ((recording.streamEnclosingEntries(event).anyMatch(handler::equals)
+                  ? (scope == Scope.WHOLE && !result.isLength())
+                      || !result.increment().isUnitIncrement()
+                  : result.isReturnedBy(handler))
+              || originatesIn(handler, other, recording));
+    }
+
+    /** Whether {@code handler} emits a word that it did not get, and that only this write stores. */
+    private boolean originatesIn(Event handler, Overwrite other, Recording recording) {
+      if (event.accesses().stream()
+          .anyMatch(access -> access.after().isTimeNear(event.position().startMicros()))) {
+        return false;
+      }
+      List<Event> steps =
+          actorEvents.stream()
+              .filter(step -> step.kind() == EventKind.COMMAND || step.kind() == EventKind.CALL)
+              .filter(step -> step.equals(event) || !Events.precedes(event, step))
+              .filter(step -> recording.findEnclosingEntry(step).equals(Optional.of(handler)))
+              .toList();
+      Set<String> words = Tokens.collectWords(streamArguments(event));
+      words.removeAll(Tokens.collectWords(streamArguments(other.event)));
+      words.removeAll(Tokens.collectWords(streamArguments(handler)));
+      words.removeAll(
+          Tokens.collectWords(
+              steps.stream()
+                  .filter(step -> Events.precedes(step, event) && !Events.isWrite(step))
+                  .flatMap(FeedingCounters::streamResults)));
+      return Stream.concat(
+              steps.stream().flatMap(FeedingCounters::streamArguments),
+              recording.streamEnclosingEntries(event).anyMatch(handler::equals)
+                  ? Stream.empty()
+                  : streamResults(handler))
+          .flatMap(Tokens::streamWords)
+          .anyMatch(words::contains);
     }
 
     private boolean isBlind() {

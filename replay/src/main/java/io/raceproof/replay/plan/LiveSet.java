@@ -401,6 +401,11 @@ public final class LiveSet {
         .sorted(Comparator.comparing(other -> !actorEvents.contains(other)));
   }
 
+  /** Whether the recording shows a watched service at the target of {@code call}. */
+  public boolean hasRecordedCallee(Event call) {
+    return findEntries(call).findAny().isPresent();
+  }
+
   /** Returns an entry of a live process at the target of {@code call}. */
   public Optional<Event> findLiveEntry(Event call) {
     return findEntries(call).filter(entry -> origins.contains(entry.origin())).findFirst();

@@ -1,5 +1,6 @@
 package io.raceproof.replay.proof;
 
+import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.AccessType;
@@ -109,9 +110,13 @@ final class AssumedAbsences {
     return List.copyOf(samplesByResponse.values());
   }
 
-  /** Whether the key of {@code cell} is tested with production's results, or else is a doubt. */
-  boolean needsRecordedResults(Resource cell) {
-    return streamUnsampledReads()
+  /**
+   * Whether production's results show the only value of {@code cell}, or else it is a doubt. They
+   * are only samples of a key that each entity has.
+   */
+  boolean isDecidedByRecordedResults(Resource cell) {
+    return Stream.of(cell.key(), cell.field()).allMatch(name -> KeyPattern.inferPattern(name).equals(name))
+        && streamUnsampledReads()
         .anyMatch(
             read -> isAnsweredKeyRead(read.getValue()) && read.getKey().resource().overlaps(cell));
   }

@@ -68,7 +68,7 @@ final class SampledSeed implements Seed {
         .filter(sample -> sample.row() == null)
         .flatMap(sample -> sample.cells().stream())
         .forEach(cell -> unknown.putIfAbsent(cell.cell(), cell));
-    unknown.keySet().removeIf(absences::needsRecordedResults);
+    unknown.keySet().removeIf(absences::isDecidedByRecordedResults);
     return List.copyOf(unknown.values());
   }
 

@@ -1,5 +1,7 @@
 package io.raceproof.replay.schedule;
 
+import io.raceproof.replay.plan.ActorSet;
+import java.util.HashSet;
 import io.raceproof.protocol.clock.StepPath;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventId;
@@ -139,19 +141,20 @@ final class MoveFinder {
                 Comparator.comparing(this::accessesContestedKey).thenComparing(MoveFinder::getPath))
             .toList();
     List<Move> moves = entries.listMoves();
+    Set<Move> repetitions = new HashSet<>();
     relays.listMoves().stream().filter(move -> isActive(move.actor())).forEach(moves::add);
     for (Gate gate : gates) {
       if (gate instanceof Gate.Command command && isActive(log.findActor(command.event()))) {
         Event event = command.event();
         Move.Readiness ready =
             log.isDeferred(event) ? Move.Readiness.DEFERRED : Move.Readiness.READY;
-        boolean futile =
-            (log.isSpinning(event)
-                    && !timeouts.isAbandonedLockAttempt(event)
-                    && !conflicts.isContended(log.findActor(event))
-                    && !pause.allowsRetry(log.findActor(event)))
-                || !context.stores().canProceed(event.operation());
-        moves.add(
+        boolean spinning =
+            log.isSpinning(event)
+                && !timeouts.isAbandonedLockAttempt(event)
+                && !conflicts.isContended(log.findActor(event))
+                && !pause.allowsRetry(log.findActor(event));
+        boolean blocked = !context.stores().canProceed(event.operation());
+        Move move =
             new Move(
                 log.findActor(event),
                 context
@@ -159,10 +162,18 @@ final class MoveFinder {
                     .findRecorded(log.peekKey(event))
                     .map(order::getReadiness)
                     .filter(readiness -> readiness != Move.Readiness.READY)
-                    .orElse(futile ? Move.Readiness.FUTILE : ready),
-                () -> releaseCommand(command)));
+                    .orElse(spinning || blocked ? Move.Readiness.FUTILE : ready),
+                () -> releaseCommand(command));
+        moves.add(move);
+        if (!blocked && move.readiness() == Move.Readiness.FUTILE) {
+          repetitions.add(move);
+        }
       } else if (gate instanceof Gate.Call call && isActive(log.findActor(call.event()))) {
-        moves.add(calls.createMove(call));
+        Move move = calls.createMove(call);
+        moves.add(move);
+        if (move.readiness() == Move.Readiness.FUTILE) {
+          repetitions.add(move);
+        }
       } else if (gate instanceof Gate.Timer timer
           && isActive(log.findActor(timer))
           && (timer.kind() == Gate.Timer.Kind.SLEEP || timeouts.expiredInProduction(timer))) {
@@ -187,7 +198,12 @@ final class MoveFinder {
           .ifPresent(moves::add);
     }
     orderAmbiguous |= OutsideOrderCheck.isOrderAmbiguous(moves);
-    return moves;
+    // A parallel branch cannot run without the others of its request.
+    return schedule.mode() == Schedule.Mode.REFERENCE
+            && !(plan.actors() instanceof ActorSet.Branches)
+        ? SerialLoops.resumeLoops(
+            moves, repetitions, schedule.actorOrder(), actor -> log.countOperations(actor) > 0)
+        : moves;
   }
 
   private Move createTimeoutMove(Gate.Timer timer) {

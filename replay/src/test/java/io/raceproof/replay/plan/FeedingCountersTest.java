@@ -1,5 +1,6 @@
 package io.raceproof.replay.plan;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.config.Declarations;
@@ -14,6 +15,8 @@ class FeedingCountersTest {
       value = {
         "INCR sold -> 21; SET copy 21 -> OK | INCR sold -> 22; SET copy 22 -> OK",
         "INCR sold -> 21; SET copy n:21 -> OK | INCR sold -> 22; SET copy n:22 -> OK",
+        "INCR sold -> 21; SET copy 210 -> OK | INCR sold -> 22; SET copy 221 -> OK",
+        "INCR sold -> 21; SET copy silver -> OK | INCR sold -> 22; SET copy gold -> OK",
         "RPUSH sold a -> 21; SET copy 21 -> OK | RPUSH sold b -> 22; SET copy 22 -> OK",
         "INCRBY sold 70 -> 930; SET tier low -> OK | INCRBY sold 80 -> 1010; SET tier low -> OK"
       })
@@ -31,13 +34,25 @@ class FeedingCountersTest {
   @CsvSource(
       delimiter = '|',
       value = {
-        "INCR hits -> 21; SET copy 210 -> OK | INCR hits -> 22; SET copy 221 -> OK",
+        "INCR hits -> 21; GET a -> 210; SET copy 210 -> OK | INCR hits -> 22; GET b -> 221; SET copy 221 -> OK",
         "INCR hits -> 21; SET copy 21 -> OK | INCR hits -> 22; SET copy 21 -> OK",
         "INCR a -> 21; SET copy 21 -> OK | INCR b -> 22; SET copy 22 -> OK",
         "INCRBY sold 7 -> 9; GET n -> 1; SET n 2 -> OK | INCRBY sold 7 -> 16; GET n -> 1; SET n 2 -> OK"
       })
   void leavesAnUnusedResultOutOfASlice(String first, String second) {
     assertThat(planSlice(first, second).liveSet().listFeedingCounters()).isEmpty();
+  }
+
+  @Test
+  void leavesACounterOutOfASliceIfTheRequestsSupplyTheStoredValues() {
+    ReplayPlan slice =
+        TraceBuilder.planPair(
+                buildTrace(1, "INCR hits -> 21; SET copy 210 -> OK").setExchange("/set/210", "ok"),
+                buildTrace(2, "INCR hits -> 22; SET copy 221 -> OK").setExchange("/set/221", "ok"),
+                Declarations.NONE)
+            .withScope(Scope.ANY_ORDER);
+
+    assertThat(slice.liveSet().listFeedingCounters()).isEmpty();
   }
 
   private static ReplayPlan planSlice(String first, String second) {

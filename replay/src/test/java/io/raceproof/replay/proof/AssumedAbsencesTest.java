@@ -47,13 +47,18 @@ class AssumedAbsencesTest {
   }
 
   @Test
-  void leavesOnlyTheKeysOfItsReadsToRecordedResults() {
-    Resource key =
-        createTrace("HGETALL settings:7 -> []").getLastEvent().accesses().get(0).resource();
+  void leavesOnlyTheGlobalKeysOfItsReadsToRecordedResults() {
+    Event read = createTrace("HGETALL settings -> []").getLastEvent();
+    Resource key = read.accesses().get(0).resource();
+    absences.addRun(List.of(new UnknownRead(read.getId(), key, false, "", "")), List.of(read));
 
-    assertThat(absences.needsRecordedResults(new Resource(key.store(), key.key(), "locking")))
-        .isTrue();
-    assertThat(absences.needsRecordedResults(new Resource(key.store(), "profile:7", ""))).isFalse();
+    assertThat(
+            Stream.of(
+                    new Resource(key.store(), "settings", "locking"),
+                    new Resource(key.store(), "settings:7", "locking"),
+                    new Resource(key.store(), "profile", ""))
+                .filter(absences::isDecidedByRecordedResults))
+        .containsExactly(new Resource(key.store(), "settings", "locking"));
   }
 
   @Test

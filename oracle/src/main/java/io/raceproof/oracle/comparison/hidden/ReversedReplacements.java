@@ -1,5 +1,8 @@
 package io.raceproof.oracle.comparison.hidden;
 
+import io.raceproof.oracle.outcome.StepAccess;
+import java.util.HashSet;
+import java.util.Collections;
 import io.raceproof.oracle.Judgment;
 import io.raceproof.oracle.comparison.Comparison;
 import io.raceproof.oracle.outcome.Cell;
@@ -11,7 +14,8 @@ import java.util.Set;
 
 /**
  * Finds an outside resource that two actors replace in another order than their stores show. Calls
- * are compared without their order, but the last {@code PUT} or {@code PATCH} decides the content.
+ * are compared without their order, but the last {@code PUT} or {@code PATCH} decides the content. So may
+ * the last {@code POST} of a value that its actor has stored over the other's.
  *
  * @param raw the comparison with nothing masked
  */
@@ -21,7 +25,7 @@ record ReversedReplacements(Comparison raw) {
   /** The third party may order the calls by a version, which no run shows. */
   Optional<Judgment> findDoubt() {
     return OutsideCall.selectAccepted(raw.getSuspect().getCalls()).stream()
-        .filter(call -> REPLACING_METHODS.contains(call.getRequest().method()))
+        .filter(call -> REPLACING_METHODS.contains(call.getRequest().method()) || sendsReplacedValue(call))
         .map(OutsideCall::getAddress)
         .distinct()
         .filter(this::isReversed)
@@ -33,6 +37,31 @@ record ReversedReplacements(Comparison raw) {
                         + address
                         + ", and the last one has other content than in a serial order that leaves the same data",
                     "write and send under one lock, or let the receiver accept only a newer version"));
+  }
+
+  /**
+   * Whether {@code call} gives a third party a value that its actor stored and another replaced. A
+   * declared effect accumulates, and a watched callee's own accesses show what it replaces.
+   */
+  private boolean sendsReplacedValue(OutsideCall call) {
+    Observation suspect = raw.getSuspect();
+    Observation alone = raw.getSoloRun(call.getActor());
+    return call.effect() == null
+        && alone.listDifferences(raw.getSeed()).stream()
+            .filter(cell -> cell.isState() && cell.element() == null)
+            .filter(cell -> suspect.streamWrites(cell).noneMatch(StepAccess::isAddition))
+            .filter(
+                cell ->
+                    suspect
+                        .streamWrites(cell)
+                        .anyMatch(write -> write.getActor() != call.getActor()))
+            .anyMatch(
+                cell -> {
+                  Set<String> replaced = new HashSet<>(alone.collectWords(cell));
+                  replaced.removeAll(suspect.collectWords(cell));
+                  return !Collections.disjoint(replaced, call.collectArgumentWords());
+                })
+        && !raw.getLaboratory().hasWatchedCallee(call.getEvent());
   }
 
   private boolean isReversed(String address) {
