@@ -89,7 +89,12 @@ DeepCase("deepcounterlock", **WALLET, debit=DEBIT, enter='if ($V.increment(toKey
          first='while (!callSibling(id, "enter", body).is("held")) sleepMillis(400); try { callLeaf(id, "debit", body); } finally { callSibling(id, "leave", body); } $OK;')
 DeepCase("deepcountergate", **STOCK, reserve=RESERVE, claim='return Doc.of("rank", $V.increment(toKey("claims:" + id)));',
          first='callLeaf(id, "reserve", body); if (callSibling(id, "claim", body).number("rank") > 1) $REFUSE; ' + CHARGE + ' $OK;')
-DeepCase("deepflaggate", **STOCK, reserve=RESERVE, claim='return Doc.of("granted", $V.increment(toKey("claims:" + id)) == 1);',
+# The first writer, whose decrement is lost, gets the first rank or the second.
+ORDERED_RESERVE = RESERVE.replace("300", "amount == 70 ? 500 : 900")
+for name, delay in (("deepwinnergate", ""), ("deeplosergate", "sleepMillis(amount == 70 ? 900 : 0); ")):
+    DeepCase(name, **STOCK, reserve=ORDERED_RESERVE, claim='return Doc.of("rank", $V.increment(toKey("claims:" + id)));',
+             first='callLeaf(id, "reserve", body); ' + delay + 'if (callSibling(id, "claim", body).number("rank") > 1) $REFUSE; ' + CHARGE + ' $OK;')
+DeepCase("deepflaggate", **STOCK, reserve=ORDERED_RESERVE, claim='return Doc.of("granted", $V.increment(toKey("claims:" + id)) == 1);',
          first='callLeaf(id, "reserve", body); return Doc.of("ok", callSibling(id, "claim", body).is("granted"));')
 DeepCase("deepcallergate", **STOCK, reserve=RESERVE,
          first='callLeaf(id, "reserve", body); if ($V.increment(toKey("claims:" + id)) > 1) return Doc.of("ok", false); $OK;')

@@ -1,5 +1,6 @@
 package io.raceproof.checker;
 
+import io.raceproof.protocol.run.StoredValue;
 import io.raceproof.payload.Document;
 import io.raceproof.payload.Documents;
 import io.raceproof.payload.HttpBodies;
@@ -123,10 +124,36 @@ record LostWriteCheck(Runs runs, Certificate.Claim claim) {
                 .noneMatch(
                     entry -> entry.expiring() && entry.key().key().equals(claim.subject().name()))
             && (runs.haveDifferentEffects(probes.get(0), probes.get(1))
-                || runs.findNumber(claim.subject(), probes.get(0))
-                    .filter(number -> number.signum() == 0)
-                    .isPresent()
-                || writesOwnRecord(actor)));
+                || isStock(actor, probes.get(0), probes.get(1))
+                || (isLimit(probes.get(0), probes.get(1)) && keepsOwnRecord(actor))));
+  }
+
+  /**
+   * Whether the probe leaves zero as it is, and takes from a large number. If {@code actor} does the
+   * taking, the probe need only omit work at zero.
+   */
+  private boolean isStock(int actor, Run fromZero, Run fromLarge) {
+    return hasSign(runs.findNumber(claim.subject(), fromZero), 0)
+        && hasSign(runs.findNumber(claim.subject(), fromLarge), 1)
+        && (fromLarge
+                .streamEvents()
+                .anyMatch(event -> Steps.hasAccess(event, AccessType::isWrite, claim.subject()))
+            || (hasSign(runs.findSoloChange(claim.subject(), actor), -1)
+                && !Runs.collectActions(fromZero.streamEvents())
+                    .containsAll(Runs.collectActions(fromLarge.streamEvents()))));
+  }
+
+  /** Whether the probe raises the number from zero, but not to the large one. */
+  private boolean isLimit(Run fromZero, Run fromLarge) {
+    Optional<BigDecimal> raised = runs.findNumber(claim.subject(), fromZero);
+    return hasSign(raised, 1)
+        && hasSign(
+            runs.findNumber(claim.subject(), fromLarge).flatMap(large -> raised.map(large::subtract)),
+            1);
+  }
+
+  private static boolean hasSign(Optional<BigDecimal> number, int sign) {
+    return number.filter(value -> value.signum() == sign).isPresent();
   }
 
   /** A count ends, in a serial order, with a number that no actor stores alone. */
@@ -146,11 +173,20 @@ record LostWriteCheck(Runs runs, Certificate.Claim claim) {
                 .allMatch(run -> soloNumbers.contains(runs.findNumber(claim.subject(), run))));
   }
 
-  private boolean writesOwnRecord(int actor) {
+  /** A list, a stream or an expiring key may be a log. */
+  private boolean keepsOwnRecord(int actor) {
     return !collectOwnWords(actor).isEmpty()
-        && Runs.streamEvents(getSuspect(), actor)
-            .flatMap(event -> Steps.streamResources(event, AccessType::isWrite))
-            .anyMatch(resource -> !Steps.isNamed(resource, claim.subject()));
+        && runs.findSoloRun(actor).stream()
+            .flatMap(solo -> solo.finalState().entries().stream())
+            .filter(entry -> !Steps.isNamed(entry.key(), claim.subject()))
+            .filter(
+                entry -> !entry.expiring() && entry.value().shape() != StoredValue.Shape.SEQUENCE)
+            .anyMatch(
+                entry ->
+                    !runs.certificate()
+                        .seed()
+                        .findValue(entry.key())
+                        .equals(Optional.of(entry.value())));
   }
 
   private boolean holdsOwnData(int actor) {

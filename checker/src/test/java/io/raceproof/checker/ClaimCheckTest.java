@@ -263,6 +263,48 @@ class ClaimCheckTest {
     lostUpdate.assertDropped("decides nothing that needs an exact value");
   }
 
+  @Test
+  void lostCountIsNoStockIfTheProbeAlwaysEndsAtZero() {
+    removeClientData();
+    EditableBundle reset = new EditableBundle("lost-update");
+    reset.setStoredString("references/0/final_state", "0");
+
+    lostUpdate.claimProof(LOST_WRITE, balance, createRefusal("0"), reset.getReference(0));
+
+    lostUpdate.assertDropped("decides nothing that needs an exact value");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, true", "true, false"})
+  void lostCountLimitsOnlyRecordsThatDoNotExpire(boolean expiring, boolean expected) {
+    removeClientData();
+    lostUpdate.setStoredString("references/0/final_state", "1799418809");
+    for (int index : List.of(6, 9)) {
+      lostUpdate
+          .getObject("suspect/steps/" + index + "/event/operation")
+          .putPOJO("request", EditableBundle.encodeRequest("/buy/customer" + index, ""));
+    }
+    for (int actor : List.of(0, 1)) {
+      ArrayNode entries = lostUpdate.getArray("references/" + actor + "/final_state/entries");
+      ObjectNode ticket = entries.get(0).deepCopy();
+      ticket.withObject("/key").put("key", "ticket");
+      entries.add(ticket);
+      if (expiring) {
+        entries.forEach(entry -> ((ObjectNode) entry).put("ttl_millis", 3_600_000));
+      }
+    }
+    EditableBundle first = new EditableBundle("lost-update");
+    first.setStoredString("references/0/final_state", "1");
+
+    lostUpdate.claimProof(LOST_WRITE, balance, first.getReference(0), createRefusal("1000000"));
+
+    if (expected) {
+      lostUpdate.assertProven();
+    } else {
+      lostUpdate.assertDropped("decides nothing that needs an exact value");
+    }
+  }
+
   /** Returns A's run without its writes, which leaves {@code value} in the cell. */
   private Run createRefusal(String value) {
     EditableBundle bundle = new EditableBundle("lost-update");
