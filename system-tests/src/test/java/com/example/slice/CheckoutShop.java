@@ -35,6 +35,7 @@ public record CheckoutShop(RedisClient redis, HttpClient client, int firstPort, 
   private static final String DONE = "done";
   private static final String REFUSED = "refused";
   private static final String QUEUE = "log:screened";
+  private static final String SOLD_OUT = "sold out";
   private static final int WORK_MILLIS = 300;
   private static final Semaphore TURN = new Semaphore(1);
 
@@ -110,6 +111,7 @@ public record CheckoutShop(RedisClient redis, HttpClient client, int firstPort, 
       case "take" -> takeUnit(order);
       case "reserve" -> reserveUnit(order);
       case "allot" -> allotUnit(order);
+      case "rank" -> redis.incr(order.getKey("-claims")) == 1 ? DONE : SOLD_OUT;
       case "admit" -> admitOnce(order);
       case "enter" -> enterTurn();
       case "leave" -> leaveTurn();
@@ -129,6 +131,10 @@ public record CheckoutShop(RedisClient redis, HttpClient client, int firstPort, 
     callService("fraud", "screen", order);
     return switch (order.scenario) {
       case "oversold" -> callService("wallet", "take", order);
+      case "ranked" ->
+          callService("wallet", "take", order).equals(REFUSED)
+              ? REFUSED
+              : callService("turns", "rank", order);
       case "guarded" ->
           callService("turns", "admit", order).equals(DONE)
               ? callService("wallet", "debit", order)

@@ -84,6 +84,7 @@ class SlicedCheckoutIT extends ServiceFixture {
                 catalog.compute(
                     "gateway",
                     (name, entry) -> missing ? null : createEntry(0, Map.of("BROKEN", "1"))));
+    raceUntil("lost", 30, 30, 70);
     raceUntil("oversold", 60, 70, -30);
     awaitWhileRunning().until(() -> List.of(30, 40).contains(raceOrders("reversed", 60, 70)));
 
@@ -92,12 +93,27 @@ class SlicedCheckoutIT extends ServiceFixture {
             () -> {
               JsonNode findings = saveFindings();
               assertThat(listKeys(findings, "pending")).isSubsetOf("log");
-              assertThat(listKeys(findings, REPRODUCED)).containsOnly("oversold");
-              assertThat(listKeys(findings, "confirmed")).contains("oversold");
+              assertThat(listKeys(findings, REPRODUCED)).containsOnly("lost", "oversold");
+              // Only the gateway could show that it passes the wallet's refusal on.
+              assertThat(listKeys(findings, "confirmed")).containsOnly("lost");
               assertThat(listKeys(findings, "inconclusive")).contains("reversed");
             });
+    assertThat(listLiveServices("lost")).containsOnly("wallet");
     assertThat(listLiveServices("oversold")).containsOnly("wallet");
+    assertThat(rerunReport("lost", configuration)).isEqualTo(1);
     assertThat(rerunReport("oversold", configuration)).isEqualTo(1);
+  }
+
+  /** The sibling's stub would tell its client "sold out" even alone, which then looks accepted. */
+  @Test
+  void siblingWhoseCounterRefusesARequestRuns() throws IOException {
+    startShop(catalog -> {});
+    raceUntil("ranked", 60, 70, -30);
+
+    awaitWhileRunning().until(() -> listKeys(saveFindings(), REPRODUCED).contains("ranked"));
+
+    assertThat(listKeys(saveFindings(), "confirmed")).isEmpty();
+    assertThat(listLiveServices("ranked")).containsOnly("gateway", "turns", "wallet");
   }
 
   private Path startShop(Consumer<Map<String, Object>> catalogEdit) throws IOException {
