@@ -108,6 +108,8 @@ record LostWriteCheck(Runs runs, Certificate.Claim claim) {
   private boolean decidesProbe() {
     List<Run> probes = claim.probeRuns();
     return probes.size() == 2
+        && Runs.countTemporaryRefusals(probes.get(0).streamEvents())
+            == Runs.countTemporaryRefusals(probes.get(1).streamEvents())
         && (runs.haveDifferentOutputs(probes.get(0), probes.get(1))
             || !Runs.collectActions(probes.get(0).streamEvents())
                 .equals(Runs.collectActions(probes.get(1).streamEvents())));

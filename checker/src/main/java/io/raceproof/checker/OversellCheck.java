@@ -24,6 +24,11 @@ record OversellCheck(Runs runs, Certificate.Difference subject) {
         .or(
             () ->
                 ClaimCheck.require(
+                    runs.listFullReferences().stream().noneMatch(this::refusesTemporarily),
+                    "a serial order's refusal is temporary"))
+        .or(
+            () ->
+                ClaimCheck.require(
                     runs.listActors().stream()
                         .filter(actor -> Runs.hasFailedRequest(suspect, actor))
                         .allMatch(
@@ -49,6 +54,17 @@ record OversellCheck(Runs runs, Certificate.Difference subject) {
   private boolean refusesBySubject(Run serial) {
     return streamRefusedActors(serial)
         .anyMatch(actor -> hasAccess(serial, actor, AccessType::isRead));
+  }
+
+  private boolean refusesTemporarily(Run serial) {
+    return streamRefusedActors(serial)
+        .anyMatch(
+            actor ->
+                holdsAlone(
+                    actor,
+                    solo ->
+                        Runs.countTemporaryRefusals(Runs.streamEvents(serial, actor))
+                            > Runs.countTemporaryRefusals(Runs.streamEvents(solo, actor))));
   }
 
   private Stream<Integer> streamRefusedActors(Run serial) {

@@ -1,5 +1,7 @@
 package io.raceproof.checker;
 
+import io.raceproof.protocol.http.RecordedResponse;
+import io.raceproof.protocol.http.HttpHeader;
 import io.raceproof.payload.Document;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Completion;
@@ -62,6 +64,19 @@ record Runs(Certificate certificate) {
     return streamRoots(run, actor)
         .flatMap(root -> Steps.findStatus(root).stream())
         .anyMatch(status -> status >= 400);
+  }
+
+  /** Counts the refusals with status 429 or a {@code Retry-After} header, which are temporary. */
+  static long countTemporaryRefusals(Stream<Event> events) {
+    return events
+        .filter(event -> event.kind() == EventKind.ENTRY)
+        .filter(entry -> Steps.findStatus(entry).filter(status -> status >= 400).isPresent())
+        .map(entry -> RecordedResponse.decode(entry.operation().response()))
+        .filter(
+            response ->
+                response.status() == 429
+                    || HttpHeader.findValue(response.headers(), "retry-after").isPresent())
+        .count();
   }
 
   /** Whether {@code event} writes, calls or publishes. */

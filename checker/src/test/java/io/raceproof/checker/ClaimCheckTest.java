@@ -1,5 +1,6 @@
 package io.raceproof.checker;
 
+import io.raceproof.protocol.http.RecordedResponse;
 import static io.raceproof.protocol.finding.ProofKind.DUPLICATE_EFFECT;
 import static io.raceproof.protocol.finding.ProofKind.INVARIANT;
 import static io.raceproof.protocol.finding.ProofKind.LOST_WRITE;
@@ -319,6 +320,25 @@ class ClaimCheckTest {
 
     doubleCharge.replaceReference(doubleCharge.getCertificate().suspect(), 1, 0);
     doubleCharge.assertDropped("a serial order refuses no actor");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"429, server", "503, retry-after"})
+  void oversellNeedsALastingRefusal(int status, String headerName) {
+    doubleCharge.claimProof(OVERSELL, order);
+    Run serial = doubleCharge.getReference(1, 0);
+    int referenceIndex = doubleCharge.getCertificate().references().indexOf(serial);
+    doubleCharge
+        .getObject(
+            "references/%d/steps/%d/event/operation"
+                .formatted(referenceIndex, serial.steps().size() - 1))
+        .putPOJO(
+            "response",
+            new RecordedResponse(
+                    status, List.of(new HttpHeader(headerName, "60")), HttpBody.of(Bytes.EMPTY))
+                .encode());
+
+    doubleCharge.assertDropped("refusal is temporary");
   }
 
   @Test

@@ -54,6 +54,7 @@ final class ModelClient {
   private boolean finished;
   private long clockOffsetMillis;
   private int responseStatus = 200;
+  private List<HttpHeader> responseHeaders = List.of();
 
   ModelClient(
       int actor,
@@ -74,9 +75,10 @@ final class ModelClient {
     clockOffsetMillis += millis;
   }
 
-  /** Sets the response's status, and returns its body. */
-  String refuseRequest(int status) {
+  /** Sets the response's status and headers, and returns its body. */
+  String refuseRequest(int status, HttpHeader... headers) {
     responseStatus = status;
+    responseHeaders = List.of(headers);
     return "refused";
   }
 
@@ -97,7 +99,8 @@ final class ModelClient {
               List.of(new HttpHeader("x-request-id", getRequestId())),
               "",
               body,
-              responseStatus),
+              responseStatus,
+              responseHeaders.toArray(HttpHeader[]::new)),
           List.of(),
           RunStep.Execution.INJECTED);
       finished = true;
@@ -408,7 +411,8 @@ final class ModelClient {
       List<HttpHeader> headers,
       String requestBody,
       String responseBody,
-      int status) {
+      int status,
+      HttpHeader... responseHeaders) {
     return new Operation(
         Protocol.HTTP,
         target,
@@ -420,7 +424,7 @@ final class ModelClient {
                 headers,
                 HttpBody.of(Bytes.ofUtf8(requestBody)))
             .encode(),
-        new RecordedResponse(status, List.of(), HttpBody.of(Bytes.ofUtf8(responseBody))).encode(),
+        new RecordedResponse(status, List.of(responseHeaders), HttpBody.of(Bytes.ofUtf8(responseBody))).encode(),
         Completion.REPLIED);
   }
 

@@ -1,5 +1,6 @@
 package io.raceproof.oracle;
 
+import io.raceproof.protocol.http.HttpHeader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.config.Declarations;
@@ -237,6 +238,27 @@ class ProofsTest {
                   return "ok";
                 });
     assertThat(Judgments.getState(scenario.judgeAllInterleavings(false))).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 9})
+  void provesNothingByARefusalThatNamesATimeToRetry(long initial) {
+    ModelScenario scenario =
+        ModelScenario.createTwin("two withdrawals")
+            .withValue("units:b1", initial)
+            .withRequests(
+                "/take?bucket=b1&user=",
+                USERS,
+                (client, user) -> {
+                  long unitCount = client.getNumber("units:b1");
+                  if (unitCount < 1) {
+                    return client.refuseRequest(403, new HttpHeader("retry-after", "60"));
+                  }
+                  client.set("units:b1", unitCount - 1);
+                  return "ok";
+                });
+    assertThat(Judgments.getState(scenario.judgeAllInterleavings(false)))
+        .isEqualTo(Judgments.State.ANOMALY);
   }
 
   @ParameterizedTest

@@ -36,13 +36,16 @@ public final class Messages {
         : Optional.empty();
   }
 
-  /** Counts the responses with status 429, which RFC 6585 defines as a limit on a rate. */
+  /**
+   * Counts the refusals that HTTP defines as temporary: those with status 429 (RFC 6585), and errors
+   * with a {@code Retry-After} header (RFC 9110).
+   */
   public static long countRateRefusals(List<RunStep> steps) {
     return steps.stream()
         .map(RunStep::event)
         .filter(event -> event.kind() == EventKind.ENTRY)
         .flatMap(event -> decodeResponse(event).stream())
-        .filter(response -> response.status() == 429)
+        .filter(response -> response.status() == 429 || (response.status() >= 400 && HttpHeader.findValue(response.headers(), "retry-after").isPresent()))
         .count();
   }
 
