@@ -48,7 +48,8 @@ DeepCase("deepcallercopy", delays=(0, 0.2), is_harmed=lambda replies, state, cal
 DeepCase("deepcomputedcopy", delays=(0, 0.2), is_harmed=lambda replies, state, calls: state["sold"] * 15 != state["revenue"],
          create='setValue("sold:" + id, 20); setValue("revenue:" + id, 300); $OK;', show='return Doc.of("sold", getInt("sold:" + id), "revenue", getInt("revenue:" + id));',
          store='setValue("revenue:" + id, amount); $OK;',
-         first='int sold = $V.increment(toKey("sold:" + id)).intValue(); ' + DELAY_FIRST + ' callLeaf(id, "store", replaceAmount(body, sold * 15)); $OK;')
+         first=DELAY_FIRST + ' int sold = $V.increment(toKey("sold:" + id)).intValue(); sleepMillis(amount == 70 ? 0 : 700); '
+               'callLeaf(id, "store", replaceAmount(body, sold * 15)); $OK;')
 DeepCase("deeplengthcopy", delays=(0, 0.2), is_harmed=lambda replies, state, calls: state["length"] != state["copy"],
          create='for (int n = 0; n < 20; n++) $L.rightPush(toKey("guests:" + id), "guest" + n); setValue("copy:" + id, 20); $OK;',
          show='return Doc.of("length", $L.size(toKey("guests:" + id)), "copy", getInt("copy:" + id));',

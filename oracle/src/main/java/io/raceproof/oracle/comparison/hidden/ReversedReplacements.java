@@ -1,5 +1,6 @@
 package io.raceproof.oracle.comparison.hidden;
 
+import io.raceproof.protocol.run.RunStep;
 import io.raceproof.oracle.outcome.StepAccess;
 import java.util.HashSet;
 import java.util.Collections;
@@ -44,10 +45,12 @@ record ReversedReplacements(Comparison raw) {
    * declared effect accumulates, and a watched callee's own accesses show what it replaces.
    */
   private boolean sendsReplacedValue(OutsideCall call) {
+    if (call.effect() != null || call.getActor() == RunStep.SHARED_ACTOR) {
+      return false;
+    }
     Observation suspect = raw.getSuspect();
     Observation alone = raw.getSoloRun(call.getActor());
-    return call.effect() == null
-        && alone.listDifferences(raw.getSeed()).stream()
+    return alone.listDifferences(raw.getSeed()).stream()
             .filter(cell -> cell.isState() && cell.element() == null)
             .filter(cell -> suspect.streamWrites(cell).noneMatch(StepAccess::isAddition))
             .filter(
