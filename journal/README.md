@@ -89,6 +89,7 @@ Each entry records one design decision or measurement: the problem, the options 
 - [Reporting from a closed list of proofs](closed-proofs.md)
 - [Approximate numbers](approximate-numbers.md)
 - [A repair job that could not be tested](untested-repairs.md)
+- [Stubs that depend on the order](order-dependent-stubs.md)
 - [The witness gate](witnessed-gate.md)
 - [Which serial orders are references](reference-orders.md)
 - [Checking a proof independently](checker.md)

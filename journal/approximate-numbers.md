@@ -53,8 +53,20 @@ The clause stays for a count of booked seats that loses a booking below its limi
 
 The same holds for a budget that only overlapping requests overdraw, and for a statistic that sums the requests' amounts. They have the runs of a balance and of a deposit, and are still reported.
 
-An oversell below a faulty caller was not narrowed. Its report names the inner entry, where the statement is true, and production showed the quantity below zero.
-A caller that ignores the refusal would make it an anomaly on whole traces, but no flow has one, and withholding the proof would leave every oversell below a broken gateway unreported.
+A refusal with `Retry-After` is now temporary too, since HTTP defines it so whatever the status. That changes no score of the recorded trials. No further narrowing can exist for these three designs:
+
+| Design | The bug with the same code | What a narrowing would have to read |
+|---|---|---|
+| A quota that counts down, never expires and refuses with a plain 403 | A stock that loses a decrement | What the units are worth. A refill is no sign, since stock is refilled too |
+| An approximate sum of the requests' amounts | A balance that loses a deposit | Whether anybody relies on the sum. Requiring a reader that decides by it would drop each `low` lost write, and any deposit whose spending was not recorded |
+| A budget that only overlap overdraws | A wallet that is checked and then decremented | Whether the overdraft is collected. A recorded job or request that reacts to it already withholds the proof |
+
+Renaming the keys turns each design into its bug, and every run, probe and production record stays the same. A proof reads nothing else, so it reports both or neither, and the bugs must be reported with nothing declared.
+
+`last-ticket` and `only-ticket` stay anomalies for the same reason. A count at its upper limit that loses an increment, beside one row for each request, is also a permanent frequency cap with a table of impressions.
+The clause on records already reports that cap below its limit. Extending it to the limit would add the caps of one ("show this once"), which never race below it, so it would gain two bugs and a new kind of false report.
+
+An oversell below a faulty caller was at first left a report, and is [now an anomaly](order-dependent-stubs.md).
 
 ## Failures
 
@@ -66,3 +78,6 @@ A caller that ignores the refusal would make it an anomaly on whole traces, but 
 
 Running the checker's statements on every proof of the recorded trials found one disagreement, `crosslisted`. Each of its requests checks a flag of its own and sets both, and the checker wanted one cell to decide every refusal.
 It now needs a refusal in each serial order, and one that reads the cell. That confirms one more bug.
+
+The checker's test of an exact count was looser than the oracle's: any probe that ended at zero was a stock, and any write to another key a record. It now needs a probe that keeps zero and takes from a large number,
+or one that rises from zero beside a record that neither expires nor is a list. It still does not look for the request's own word in that record, because it decodes fewer encodings than the oracle.

@@ -69,3 +69,10 @@ so the pair bounds nothing about one proof.
 
 Any stored document used to count as a loaded value. A duplicate check that stores a document was therefore omitted, and the lost update behind it was reported against a serial outcome that the check makes impossible (`sliced/document-guard`).
 A fill must now store a value that it read or returns. A cache of composed documents therefore makes its service live; that cost is not measured. Running each omitted fill once with a hit would be exact, and is not built.
+A fill that [returns no value](order-dependent-stubs.md) now runs before a proof.
+
+## Values that a caller computes from its counter
+
+Nearly every handler counts its requests by one, so a slice exempted those counters, and `deepcomputedcopy` was `refuted` without a single interleaving. Coupling the counter of every caller would reverse seven more keys in each search.
+Only the handler in which a differing word of the stored value first appears can have computed it, so only its counters are coupled. The case is then an anomaly.
+The first version of the case was found even before the fix, because its writes also reversed the order of its requests, which has a witness of its own.
