@@ -1,6 +1,5 @@
 package io.raceproof.checker;
 
-import io.raceproof.protocol.run.StoredValue;
 import io.raceproof.payload.Document;
 import io.raceproof.payload.Documents;
 import io.raceproof.payload.HttpBodies;
@@ -14,6 +13,7 @@ import io.raceproof.protocol.http.HttpHeader;
 import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.protocol.run.Run;
 import io.raceproof.protocol.run.RunStep;
+import io.raceproof.protocol.run.StoredValue;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Optional;
@@ -131,8 +131,8 @@ record LostWriteCheck(Runs runs, Certificate.Claim claim) {
   }
 
   /**
-   * Whether the probe leaves zero as it is, and takes from a large number. If {@code actor} does the
-   * taking, the probe need only omit work at zero.
+   * Whether the probe leaves zero as it is, and takes from a large number. If {@code actor} does
+   * the taking, the probe need only omit work at zero.
    */
   private boolean isStock(int actor, Run fromZero, Run fromLarge) {
     return hasSign(runs.findNumber(claim.subject(), fromZero), 0)
@@ -150,7 +150,8 @@ record LostWriteCheck(Runs runs, Certificate.Claim claim) {
     Optional<BigDecimal> raised = runs.findNumber(claim.subject(), fromZero);
     return hasSign(raised, 1)
         && hasSign(
-            runs.findNumber(claim.subject(), fromLarge).flatMap(large -> raised.map(large::subtract)),
+            runs.findNumber(claim.subject(), fromLarge)
+                .flatMap(large -> raised.map(large::subtract)),
             1);
   }
 

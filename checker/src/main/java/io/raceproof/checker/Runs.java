@@ -1,13 +1,13 @@
 package io.raceproof.checker;
 
-import io.raceproof.protocol.http.RecordedResponse;
-import io.raceproof.protocol.http.HttpHeader;
 import io.raceproof.payload.Document;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.finding.Certificate;
+import io.raceproof.protocol.http.HttpHeader;
+import io.raceproof.protocol.http.RecordedResponse;
 import io.raceproof.protocol.run.Run;
 import io.raceproof.protocol.run.RunStep;
 import java.math.BigDecimal;

@@ -1,6 +1,5 @@
 package io.raceproof.checker;
 
-import io.raceproof.protocol.http.RecordedResponse;
 import static io.raceproof.protocol.finding.ProofKind.DUPLICATE_EFFECT;
 import static io.raceproof.protocol.finding.ProofKind.INVARIANT;
 import static io.raceproof.protocol.finding.ProofKind.LOST_WRITE;
@@ -19,6 +18,7 @@ import io.raceproof.protocol.finding.Certificate.Difference;
 import io.raceproof.protocol.http.HttpBody;
 import io.raceproof.protocol.http.HttpHeader;
 import io.raceproof.protocol.http.RecordedRequest;
+import io.raceproof.protocol.http.RecordedResponse;
 import io.raceproof.protocol.run.Run;
 import io.raceproof.protocol.run.RunStep;
 import io.raceproof.protocol.run.StoreState;

@@ -395,4 +395,18 @@ final class CheckScenarios {
     client.set("order:" + user + "#stock_seen", stock);
     return "ok";
   }
+
+  static String redeemBehindCache(ModelClient client, String user) {
+    String cached = client.get("cache:v1");
+    if (!"unused".equals(client.get("voucher:v1"))) {
+      return client.refuseRequest(409);
+    }
+    client.set("voucher:v1", "used");
+    client.set("discount:" + user, 15);
+    if (cached == null) {
+      client.set("cache:v1", 45);
+      client.expire("cache:v1");
+    }
+    return "ok";
+  }
 }

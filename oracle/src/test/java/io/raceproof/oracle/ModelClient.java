@@ -424,7 +424,9 @@ final class ModelClient {
                 headers,
                 HttpBody.of(Bytes.ofUtf8(requestBody)))
             .encode(),
-        new RecordedResponse(status, List.of(responseHeaders), HttpBody.of(Bytes.ofUtf8(responseBody))).encode(),
+        new RecordedResponse(
+                status, List.of(responseHeaders), HttpBody.of(Bytes.ofUtf8(responseBody)))
+            .encode(),
         Completion.REPLIED);
   }
 

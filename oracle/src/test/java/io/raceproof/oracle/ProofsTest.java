@@ -1,6 +1,5 @@
 package io.raceproof.oracle;
 
-import io.raceproof.protocol.http.HttpHeader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.config.Declarations;
@@ -10,6 +9,7 @@ import io.raceproof.protocol.config.ResourceDeclaration;
 import io.raceproof.protocol.finding.Assessment;
 import io.raceproof.protocol.finding.OutcomeKey;
 import io.raceproof.protocol.finding.ProofKind;
+import io.raceproof.protocol.http.HttpHeader;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -238,6 +238,17 @@ class ProofsTest {
                   return "ok";
                 });
     assertThat(Judgments.getState(scenario.judgeAllInterleavings(false))).isEqualTo(expected);
+  }
+
+  /** The later request of a serial order would also find the price in its cache. */
+  @Test
+  void provesAVoucherThatIsUsedTwiceBeforeACacheFill() {
+    ModelScenario scenario =
+        ModelScenario.createTwin("two redemptions")
+            .withValue("voucher:v1", "unused")
+            .withRequests("/redeem?voucher=v1&user=", USERS, CheckScenarios::redeemBehindCache);
+    assertThat(findStrongest(scenario.judgeAllInterleavings(false)).assessment().proofs())
+        .containsExactly(ProofKind.OVERSELL);
   }
 
   @ParameterizedTest

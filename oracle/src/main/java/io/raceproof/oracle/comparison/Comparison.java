@@ -312,6 +312,11 @@ public final class Comparison {
    * runs alone.
    */
   public boolean readsTargetOf(Behavior.Action action, Observation run, int actor) {
+    return readsTargetOf(action, actor, run, actor);
+  }
+
+  /** A probe repeats the request of {@code actor} as {@code actorInRun}. */
+  boolean readsTargetOf(Behavior.Action action, int actor, Observation run, int actorInRun) {
     return getSoloRun(actor)
         .streamAccesses(actor)
         .filter(
@@ -322,7 +327,7 @@ public final class Comparison {
                         || action.table().equals(getLaboratory().getPattern(write.getKey()))))
         .anyMatch(
             write ->
-                run.streamAccesses(actor)
+                run.streamAccesses(actorInRun)
                     .anyMatch(
                         read ->
                             read.getType().isRead()
@@ -512,7 +517,6 @@ public final class Comparison {
             .anyMatch(event -> !serialSites.contains(event.site().frames()));
   }
 
-  /** Whether {@code actor} gets a status of 400 or above in {@code run}. */
   /**
    * Whether {@code actor} does its work and is told what it is told alone, apart from values that a
    * store returned. An actor that makes all its writes can still be refused by a later check.
@@ -524,6 +528,7 @@ public final class Comparison {
         && !isReadOnly(actor);
   }
 
+  /** Whether {@code actor} gets a status of 400 or above in {@code run}. */
   public boolean hasErrorStatus(Observation run, int actor) {
     return Acceptance.hasStatus(run.getBehavior(actor), status -> status >= 400);
   }

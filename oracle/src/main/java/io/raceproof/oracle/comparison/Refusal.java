@@ -197,8 +197,25 @@ public record Refusal(Comparison comparison, Observation serial, Observation bef
                                         .withFinalEdits(edits)
                                         .withProbe(
                                             new Probe(root.position().traceId(), Map.of())))))
-        .filter(run -> attemptsAll(run.getBehavior(0)))
+        .filter(run -> attemptsAll(run.getBehavior(0)) || skipsOnlyExistingData(run))
         .isPresent();
+  }
+
+  /**
+   * Whether the {@code probe} of this request is answered as alone and resumes the omitted work,
+   * except for writes to keys that it has just read, as after a hit in a cache that the earlier
+   * actors filled.
+   */
+  private boolean skipsOnlyExistingData(Observation probe) {
+    Behavior actual = probe.getBehavior(0);
+    Behavior alone = comparison.getSoloBehavior(actor);
+    List<Behavior.Action> omitted = listOmittedActions();
+    return isAnswered()
+        && !actual.hasOtherDecision(alone)
+        && omitted.stream().anyMatch(action -> isAttempted(action, actual))
+        && omitted.stream()
+            .filter(action -> !isAttempted(action, actual))
+            .allMatch(action -> comparison.readsTargetOf(action, actor, probe, 0));
   }
 
   /** Whether the suspect run's value of {@code cell} comes from work that the refusal omits. */

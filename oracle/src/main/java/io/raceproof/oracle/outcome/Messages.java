@@ -37,15 +37,19 @@ public final class Messages {
   }
 
   /**
-   * Counts the refusals that HTTP defines as temporary: those with status 429 (RFC 6585), and errors
-   * with a {@code Retry-After} header (RFC 9110).
+   * Counts the refusals that HTTP defines as temporary: those with status 429 (RFC 6585), and
+   * errors with a {@code Retry-After} header (RFC 9110).
    */
   public static long countRateRefusals(List<RunStep> steps) {
     return steps.stream()
         .map(RunStep::event)
         .filter(event -> event.kind() == EventKind.ENTRY)
         .flatMap(event -> decodeResponse(event).stream())
-        .filter(response -> response.status() == 429 || (response.status() >= 400 && HttpHeader.findValue(response.headers(), "retry-after").isPresent()))
+        .filter(
+            response ->
+                response.status() == 429
+                    || (response.status() >= 400
+                        && HttpHeader.findValue(response.headers(), "retry-after").isPresent()))
         .count();
   }
 

@@ -1,6 +1,5 @@
 package io.raceproof.replay.experiment;
 
-import io.raceproof.protocol.event.Event;
 import com.github.luben.zstd.Zstd;
 import io.raceproof.oracle.experiment.Experiment;
 import io.raceproof.oracle.experiment.Laboratory;

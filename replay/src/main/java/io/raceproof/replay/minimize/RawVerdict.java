@@ -23,7 +23,10 @@ public record RawVerdict(Verdict verdict, @Nullable Minimization minimization) {
     Minimization original = minimization;
     return new RawVerdict(
         markUnwitnessed(verdict, reason),
-        original == null ? null : new Minimization(original.candidate, () -> markUnwitnessed(original.action.get(), reason)));
+        original == null
+            ? null
+            : new Minimization(
+                original.candidate, () -> markUnwitnessed(original.action.get(), reason)));
   }
 
   private static Verdict markUnwitnessed(Verdict verdict, String reason) {

@@ -1,18 +1,18 @@
 package io.raceproof.replay.plan;
 
-import io.raceproof.stores.api.StoreDrivers;
-import io.raceproof.protocol.event.Protocol;
-import io.raceproof.protocol.event.EventKind;
 import io.raceproof.oracle.outcome.Tokens;
-import java.util.stream.Stream;
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Resource;
+import io.raceproof.stores.api.StoreDrivers;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Finds the counters whose results may decide the values with which two actors overwrite one key.
@@ -99,7 +99,9 @@ record FeedingCounters(Set<Resource> counters, Set<Resource> targets) {
               || originatesIn(handler, other, recording));
     }
 
-    /** Whether {@code handler} emits a word that it did not get, and that only this write stores. */
+    /**
+     * Whether {@code handler} emits a word that it did not get, and that only this write stores.
+     */
     private boolean originatesIn(Event handler, Overwrite other, Recording recording) {
       if (event.accesses().stream()
           .anyMatch(access -> access.after().isTimeNear(event.position().startMicros()))) {

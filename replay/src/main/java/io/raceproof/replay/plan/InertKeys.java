@@ -1,9 +1,9 @@
 package io.raceproof.replay.plan;
 
-import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.Site;
 import io.raceproof.protocol.event.ValueSummary;

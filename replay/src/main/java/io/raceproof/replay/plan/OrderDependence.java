@@ -57,7 +57,9 @@ final class OrderDependence {
         .toList();
   }
 
-  /** Only another actor's run of the same code can show that the result of {@code use} is unused. */
+  /**
+   * Only another actor's run of the same code can show that the result of {@code use} is unused.
+   */
   private boolean mayHaveDecided(Use use) {
     List<Use> rivals = listRivals(use);
     List<Use> counterparts =
@@ -121,9 +123,6 @@ final class OrderDependence {
   }
 
   private Set<Site> collectActions(Stream<Event> events) {
-    return events
-        .filter(inertKeys::isAction)
-        .map(Event::site)
-        .collect(Collectors.toSet());
+    return events.filter(inertKeys::isAction).map(Event::site).collect(Collectors.toSet());
   }
 }

@@ -1,16 +1,16 @@
 package io.raceproof.replay.plan;
 
 import io.raceproof.protocol.codec.Bytes;
-import io.raceproof.protocol.event.ValueSummary;
-import java.util.stream.Stream;
-import java.util.regex.Pattern;
-import java.util.List;
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.ValueSummary;
 import io.raceproof.protocol.http.HttpHeader;
 import io.raceproof.protocol.http.RecordedResponse;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Describes what the response of an HTTP entry tells its caller. */
 public final class ResponseShapes {

@@ -1,11 +1,11 @@
 package io.raceproof.replay.proof;
 
-import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.Trace;
@@ -115,10 +115,12 @@ final class AssumedAbsences {
    * are only samples of a key that each entity has.
    */
   boolean isDecidedByRecordedResults(Resource cell) {
-    return Stream.of(cell.key(), cell.field()).allMatch(name -> KeyPattern.inferPattern(name).equals(name))
+    return Stream.of(cell.key(), cell.field())
+            .allMatch(name -> KeyPattern.inferPattern(name).equals(name))
         && streamUnsampledReads()
-        .anyMatch(
-            read -> isAnsweredKeyRead(read.getValue()) && read.getKey().resource().overlaps(cell));
+            .anyMatch(
+                read ->
+                    isAnsweredKeyRead(read.getValue()) && read.getKey().resource().overlaps(cell));
   }
 
   /** Finds a read whose result in production is neither the sandbox's nor can be restored. */

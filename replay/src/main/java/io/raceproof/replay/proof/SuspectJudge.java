@@ -1,8 +1,8 @@
 package io.raceproof.replay.proof;
 
-import io.raceproof.protocol.finding.Assessment;
 import io.raceproof.checker.ProofChecker;
 import io.raceproof.oracle.Judgment;
+import io.raceproof.protocol.finding.Assessment;
 import io.raceproof.protocol.finding.Decision;
 import io.raceproof.protocol.finding.FindingState;
 import io.raceproof.protocol.finding.Harm;

@@ -1,12 +1,11 @@
 package io.raceproof.replay.schedule;
 
-import io.raceproof.replay.plan.ActorSet;
-import java.util.HashSet;
 import io.raceproof.protocol.clock.StepPath;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventId;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.run.RunStep;
+import io.raceproof.replay.plan.ActorSet;
 import io.raceproof.replay.plan.Events;
 import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.sandbox.testbed.Gate;
@@ -15,6 +14,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -1,24 +1,22 @@
 package io.raceproof.replay.slice;
 
-import java.util.function.IntFunction;
-import java.util.HashSet;
 import io.raceproof.oracle.outcome.Messages;
 import io.raceproof.oracle.outcome.Tokens;
 import io.raceproof.protocol.event.Event;
-import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Site;
 import io.raceproof.protocol.finding.Certificate;
 import io.raceproof.protocol.run.Run;
 import io.raceproof.protocol.run.RunStep;
 import io.raceproof.replay.plan.Events;
 import io.raceproof.replay.plan.HttpFields;
-import io.raceproof.replay.plan.InertKeys;
 import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.plan.ResponseShapes;
 import io.raceproof.stores.api.StoreDrivers;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 

@@ -60,19 +60,19 @@ record CallerRuns(Testbed testbed, StoreSet stores) {
     var unused = plan.liveSet().addOrderDependentHandlers();
     return plan.liveSet().listOrderDependentCommands().stream().allMatch(plan.liveSet()::contains)
         && passesTest(
-        plan,
-        context -> {
-          for (Run inner : references) {
-            RunResult outer =
-                Scheduler.executeSchedule(
-                    context, Schedule.ofReference(translateOrder(plan, inner)), false);
-            if (outer.doubt() != null
-                || !isRelayed(plan, certificate.suspect(), inner, outer.run())) {
-              return false;
-            }
-          }
-          return true;
-        });
+            plan,
+            context -> {
+              for (Run inner : references) {
+                RunResult outer =
+                    Scheduler.executeSchedule(
+                        context, Schedule.ofReference(translateOrder(plan, inner)), false);
+                if (outer.doubt() != null
+                    || !isRelayed(plan, certificate.suspect(), inner, outer.run())) {
+                  return false;
+                }
+              }
+              return true;
+            });
   }
 
   /**

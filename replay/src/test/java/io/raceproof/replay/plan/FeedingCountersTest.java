@@ -1,10 +1,10 @@
 package io.raceproof.replay.plan;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.event.Resource;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 

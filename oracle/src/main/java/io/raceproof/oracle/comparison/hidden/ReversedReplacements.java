@@ -1,22 +1,22 @@
 package io.raceproof.oracle.comparison.hidden;
 
-import io.raceproof.protocol.run.RunStep;
-import io.raceproof.oracle.outcome.StepAccess;
-import java.util.HashSet;
-import java.util.Collections;
 import io.raceproof.oracle.Judgment;
 import io.raceproof.oracle.comparison.Comparison;
 import io.raceproof.oracle.outcome.Cell;
 import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.oracle.outcome.OutsideCall;
+import io.raceproof.oracle.outcome.StepAccess;
+import io.raceproof.protocol.run.RunStep;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
 /**
  * Finds an outside resource that two actors replace in another order than their stores show. Calls
- * are compared without their order, but the last {@code PUT} or {@code PATCH} decides the content. So may
- * the last {@code POST} of a value that its actor has stored over the other's.
+ * are compared without their order, but the last {@code PUT} or {@code PATCH} decides the content.
+ * So may the last {@code POST} of a value that its actor has stored over the other's.
  *
  * @param raw the comparison with nothing masked
  */
@@ -26,7 +26,9 @@ record ReversedReplacements(Comparison raw) {
   /** The third party may order the calls by a version, which no run shows. */
   Optional<Judgment> findDoubt() {
     return OutsideCall.selectAccepted(raw.getSuspect().getCalls()).stream()
-        .filter(call -> REPLACING_METHODS.contains(call.getRequest().method()) || sendsReplacedValue(call))
+        .filter(
+            call ->
+                REPLACING_METHODS.contains(call.getRequest().method()) || sendsReplacedValue(call))
         .map(OutsideCall::getAddress)
         .distinct()
         .filter(this::isReversed)
