@@ -58,6 +58,7 @@ Each entry records one design decision or measurement: the problem, the options 
 - [Blobs and bulk reads on the leader](controller-blobs.md)
 - [Replay scheduling](replay-scheduling.md)
 - [The indexed replay queue](replay-queue.md)
+- [Sampling callers, and slots for new anomalies](caller-sampling.md)
 - [Kept candidates and report variants](kept-candidates.md)
 - [Anomalies and decisions](decisions.md)
 
