@@ -69,9 +69,7 @@ public final class AsyncContext implements SampledAccount.Member, Resumption {
   /** Returns a context for work that the calling thread starts and does not wait for. */
   public static AsyncContext createDetached() {
     AsyncContext current = getCurrent();
-    return current == null
-        ? admitBranch(createOnThread(true), null)
-        : current.forkDetached().inheritForeignValue();
+    return current == null ? admitBranch(createOnThread(true), null) : current.forkDetached();
   }
 
   /**
@@ -131,6 +129,12 @@ public final class AsyncContext implements SampledAccount.Member, Resumption {
     return branch.owner.detached;
   }
 
+  /** Whether the context belongs to a request that has not been answered. */
+  public boolean hasOpenRequest() {
+    Task task = branch.owner.getTask();
+    return task != null && !task.scope.isDetached();
+  }
+
   public boolean hasExpired() {
     return branch.owner.hasExpired();
   }
@@ -142,7 +146,7 @@ public final class AsyncContext implements SampledAccount.Member, Resumption {
 
   /** One branch may pass through any number of short-lived contexts. */
   @Override
-  public boolean endsExplicitly() {
+  public boolean isProbablyAlive() {
     return false;
   }
 
@@ -177,6 +181,17 @@ public final class AsyncContext implements SampledAccount.Member, Resumption {
   /** Returns a concurrent context that nothing waits for. */
   public AsyncContext forkDetached() {
     return createChild(new AsyncOwner(branch.owner));
+  }
+
+  /**
+   * Returns this new detached context. It has no known request if the current callback has taken
+   * another request's value from a queue.
+   */
+  public AsyncContext inheritForeignValue() {
+    if (ThreadContext.peekTop().hasForeignValue) {
+      branch.owner.markUnknown();
+    }
+    return this;
   }
 
   /** Takes the step that forks this context, which would otherwise wait for its first use. */
@@ -435,14 +450,6 @@ public final class AsyncContext implements SampledAccount.Member, Resumption {
     }
     created.branch.markClosed();
     return OVERFLOW;
-  }
-
-  /** For a new detached context. */
-  private AsyncContext inheritForeignValue() {
-    if (ThreadContext.peekTop().hasForeignValue) {
-      branch.owner.markUnknown();
-    }
-    return this;
   }
 
   private void adoptTask(AsyncOwner owner, @Nullable Task task) {

@@ -33,8 +33,8 @@ public final class SampledAccount {
     /** Whether it is probably garbage, which a collection of the young generation may not find. */
     boolean hasEnded();
 
-    /** Whether it is probably alive until it {@link #hasEnded}. */
-    default boolean endsExplicitly() {
+    /** Whether it counts before it has survived a garbage collection, unless it has ended. */
+    default boolean isProbablyAlive() {
       return true;
     }
   }
@@ -79,7 +79,7 @@ public final class SampledAccount {
       if (member != null && !member.hasEnded()) {
         sample.survivor |= collected;
         survivorBytes += sample.survivor ? sample.bytes : 0;
-        youngBytes += !sample.survivor && member.endsExplicitly() ? sample.bytes : 0;
+        youngBytes += !sample.survivor && member.isProbablyAlive() ? sample.bytes : 0;
         samples.set(keptCount++, sample);
       }
     }

@@ -76,6 +76,15 @@ class CoroutinesIT {
   }
 
   @Test
+  void onlyAwaitedWorkForAnotherRequestsQueuedValueIsAttributed() throws Exception {
+    app.post("/queue-value/other", "");
+    MarkedTrace running = MarkedTrace.post(app, "/run-value");
+
+    MarkedTrace.assertUnattributed(app, "launched-other");
+    assertThat(running.precedesResponse("awaited-other")).isTrue();
+  }
+
+  @Test
   void workerThatSeveralRequestsFeedIsCountedInsteadOfAttributed() throws Exception {
     MarkedTrace.post(app, "/feed-worker/own").waitForMark("own");
     app.post("/feed-worker/foreign", "");

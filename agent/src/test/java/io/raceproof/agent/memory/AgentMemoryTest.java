@@ -8,6 +8,7 @@ import io.raceproof.agent.memory.MemoryAccount.Reservation;
 import io.raceproof.emitter.MemoryBudget;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -44,6 +45,36 @@ class AgentMemoryTest {
     assertThat(pipeline.tryReserveBytes(CAPACITY_BYTES / 8)).isTrue();
     assertThat(pipeline.tryReserveBytes(1)).isFalse();
     assertThat(new MemoryAccount().tryReserveBytes(4096)).isTrue();
+  }
+
+  @Test
+  void sampledAccountChargesOnlySurvivorsThatHaveNotEnded() {
+    SampledAccount account = new SampledAccount(Long.MAX_VALUE);
+    AtomicBoolean ended = new AtomicBoolean();
+    SampledAccount.Member survivor = ended::get;
+    addMembers(account, ended::get);
+    collectGarbage();
+    account.updateBalance();
+    assertThat(account.isFull()).as("full of garbage").isFalse();
+
+    addMembers(account, survivor);
+    collectGarbage();
+    account.updateBalance();
+    assertThat(account.isFull()).isTrue();
+    assertThat(budget.getUsedBytes()).isBetween(CAPACITY_BYTES / 8L, CAPACITY_BYTES / 4L);
+
+    ended.set(true);
+    account.updateBalance();
+    assertThat(survivor.hasEnded()).isTrue();
+    assertThat(account.isFull()).isFalse();
+    assertThat(budget.getUsedBytes()).isZero();
+  }
+
+  /** Adds about 200 samples, of 12 times the account's limit in total. */
+  private static void addMembers(SampledAccount account, SampledAccount.Member member) {
+    for (int count = 0; count < 100_000; count++) {
+      account.addMember(member, 256);
+    }
   }
 
   @Test

@@ -42,6 +42,13 @@ public final class Assembly implements SampledAccount.Member {
     return subscribed;
   }
 
+  /** Many publishers, such as constants and fallbacks, are never subscribed to. */
+  @Override
+  public boolean isProbablyAlive() {
+    AsyncContext owner = assembler;
+    return owner != null && owner.hasOpenRequest();
+  }
+
   /** Runs after application code has applied one of Reactor's own operators. */
   public static void markOperator(@Nullable Object publisher) {
     try {

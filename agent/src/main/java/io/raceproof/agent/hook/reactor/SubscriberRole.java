@@ -70,7 +70,8 @@ public enum SubscriberRole {
             AsyncContext.getCurrent() == null
                 ? AsyncContext.createDetached()
                 : AsyncContext.createDetached().addCallerFrames();
-        case DETACHED, FUTURE -> AsyncContext.createDetached();
+        case DETACHED -> AsyncContext.createDetached().inheritForeignValue();
+        case FUTURE -> AsyncContext.createDetached();
         case BLOCKING -> AsyncContext.createAwaited();
       };
     } catch (RuntimeException | Error failure) {

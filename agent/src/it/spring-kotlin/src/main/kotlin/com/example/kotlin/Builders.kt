@@ -37,6 +37,7 @@ class Builders(private val environment: Environment) {
   private val backgroundScope = CoroutineScope(Dispatchers.Default)
   private val poolDispatcher = Executors.newFixedThreadPool(2).asCoroutineDispatcher()
   private val waiters = ConcurrentLinkedQueue<Continuation<Unit>>()
+  private val queuedValues = ConcurrentLinkedQueue<String>()
   private val elements by lazy {
     Channel<String>(Channel.UNLIMITED).also { backgroundScope.launch { for (name in it) mark(name) } }
   }
@@ -66,6 +67,16 @@ class Builders(private val environment: Environment) {
 
   @PostMapping("/feed-worker/{name}")
   suspend fun feedWorker(@PathVariable("name") name: String) = elements.send(name)
+
+  @PostMapping("/queue-value/{name}")
+  fun queueValue(@PathVariable("name") name: String) = queuedValues.add(name)
+
+  @PostMapping("/run-value")
+  suspend fun runValue(): String {
+    val name = queuedValues.remove()
+    backgroundScope.launch { mark("launched-$name") }
+    return mark("awaited-$name")
+  }
 
   private suspend fun applyBuilder(name: String) {
     when (name) {
