@@ -140,6 +140,8 @@ final class Exploration {
     ScheduleSearch search = startSearch(orders);
     if (options.variant != null) {
       search.addFirstSchedule(options.variant.schedule);
+    } else if (options.reportSearch != null) {
+      search.startWithProduction();
     }
     int runCount = 0;
     for (Optional<Schedule> next = search.takeSchedule();

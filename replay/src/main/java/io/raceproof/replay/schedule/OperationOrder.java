@@ -1,6 +1,8 @@
 package io.raceproof.replay.schedule;
 
+import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.run.RunStep;
 import io.raceproof.replay.plan.Events;
 import java.util.ArrayList;
@@ -10,11 +12,25 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Converts orders of operations to schedules. */
 final class OperationOrder {
   private record TimedStep(RunStep step, long time) {}
+
+  private record Write(Event event, Access access) {
+    /**
+     * Whether {@code use} found the new value of this write, and may have ended after that began.
+     */
+    boolean isSourceOf(Event command, Access use) {
+      return !command.getId().equals(event.getId())
+          && !Events.isCertainlyBefore(
+              command.position().endMicros(), command, event.position().startMicros(), event)
+          && use.before().isKnownEqual(access.after())
+          && !access.before().isKnownEqual(access.after());
+    }
+  }
 
   private OperationOrder() {}
 
@@ -42,19 +58,40 @@ final class OperationOrder {
    * Returns the actor of each of {@code operations}, in the order of their recorded counterparts.
    */
   static List<Integer> listProductionTurns(List<RunStep> operations, Counterparts counterparts) {
+    Map<Resource, List<Write>> writes =
+        operations.stream()
+            .flatMap(step -> counterparts.findRecorded(step.stepKey()).stream())
+            .flatMap(event -> event.accesses().stream().map(access -> new Write(event, access)))
+            .filter(write -> write.access.type().isWrite())
+            .collect(Collectors.groupingBy(write -> write.access.resource()));
     return sortByTime(
             operations,
-            step -> counterparts.findRecorded(step.stepKey()).map(OperationOrder::estimateMicros))
+            step ->
+                counterparts
+                    .findRecorded(step.stepKey())
+                    .map(recorded -> estimateMicros(recorded, writes)))
         .stream()
         .map(RunStep::actorIndex)
         .toList();
   }
 
-  /** Of two commands in flight together, the read is taken to miss the write. */
-  private static long estimateMicros(Event recorded) {
-    return Events.isWrite(recorded)
-        ? recorded.position().endMicros()
-        : recorded.position().startMicros();
+  /**
+   * Of two commands in flight together, a read is taken to miss the write, unless it found the
+   * written value. A wrong guess can change a cache hit into a miss, which shifts all later turns.
+   */
+  private static long estimateMicros(Event recorded, Map<Resource, List<Write>> writes) {
+    long micros =
+        Events.isWrite(recorded)
+            ? recorded.position().endMicros()
+            : recorded.position().startMicros();
+    for (Access access : recorded.accesses()) {
+      for (Write write : writes.getOrDefault(access.resource(), List.of())) {
+        if (write.isSourceOf(recorded, access)) {
+          micros = Math.max(micros, write.event.position().endMicros() + 1);
+        }
+      }
+    }
+    return micros;
   }
 
   /**

@@ -170,7 +170,13 @@ public record CallerBypass(
     }
     RawVerdict raw = prover.proveCandidate(cut.applyTo(candidate), cut.applyTo(readers), search);
     LOGGER.debug(
-        "below {} callers: {}", cut.countCallers(), raw.verdict().getClass().getSimpleName());
+        "below {} callers: {}",
+        cut.countCallers(),
+        raw.verdict() instanceof Verdict.Reproduced reproduced
+            ? Objects.requireNonNullElse(
+                Objects.requireNonNull(reproduced.proof().assessment()).unwitnessedReason(),
+                "witnessed")
+            : raw.verdict().describeReason());
     return isObserved(raw.verdict()) ? Optional.of(raw) : Optional.empty();
   }
 
