@@ -11,6 +11,7 @@ Each entry records one design decision or measurement: the problem, the options 
 - [One memory budget for the agent](agent-budget.md)
 - [Agent overhead](agent-overhead.md)
 - [Flat state and encoding once](agent-flat-state.md)
+- [The cost of large bodies](agent-large-bodies.md)
 - [Code sites without backtraces](call-paths.md)
 - [Clocks](clocks.md)
 - [Unwatched hops](unwatched-hops.md)
@@ -20,6 +21,7 @@ Each entry records one design decision or measurement: the problem, the options 
 - [Unary gRPC as HTTP exchanges](grpc.md)
 - [WebClient](reactor-client.md)
 - [Following requests through reactive code](reactive-contexts.md)
+- [Reactive contexts: memory, CPU and queues](reactive-budget.md)
 - [Message brokers in a replay](kafka.md)
 - [Redisson: real scripts, recorded by their meaning](redisson.md)
 - [Deliveries to scheduled jobs and subscribers](redis-consumers.md)

@@ -57,6 +57,7 @@ Zipkin is now infrastructure. One run then gave:
 | The stock | The first replay was `inconclusive`. Its slice lacked a complete request body, and with all five services no Kafka consumer polled. Neither cause was established |
 
 In one of three runs under the agent, the gateway answered one serial `PUT` with 500, after its connection closed while it sent the body. The only run without the agent had no such failure.
+The same exception was [later provoked without the agent](bugs/gateway-premature-close.md).
 
 ## A refused index read
 
