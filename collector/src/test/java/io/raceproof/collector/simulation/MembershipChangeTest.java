@@ -8,6 +8,7 @@ import io.raceproof.protocol.codec.Bytes;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -138,13 +139,7 @@ class MembershipChangeTest {
 
   @Test
   void replayEndsOnAClusterThatStaysBusy() {
-    for (int count = 0; count < 3200; count++) {
-      byte[] body = new byte[15_000];
-      cluster.queue.random.nextBytes(body);
-      simulation.workload.emitRead(
-          cluster.emitters.get(count % cluster.emitters.size()), Bytes.wrap(body));
-      cluster.queue.runFor(SECOND / 80);
-    }
+    emitLargeReads(40);
 
     cluster.collectors.forEach(collector -> collector.diskDelayMicros = SECOND / 2);
     cluster.addCollector();
@@ -158,6 +153,25 @@ class MembershipChangeTest {
   }
 
   @Test
+  void replayIntoSlowShardsDelaysNoAcknowledgement() {
+    emitLargeReads(40);
+    cluster.addCollector();
+    cluster.collectors.get(cluster.collectors.size() - 1).analysisDelayMicros = 30_000;
+    cluster.queue.runFor(SECOND);
+    long startMicros = cluster.queue.getNowMicros();
+    emitLargeReads(15);
+    cluster.collectors.forEach(collector -> collector.analysisDelayMicros = 0);
+    cluster.queue.runFor(5 * SECOND);
+
+    LongSummaryStatistics delays =
+        cluster.history.batches.values().stream()
+            .filter(sent -> sent.isAcknowledged() && sent.acknowledgedMicros > startMicros)
+            .mapToLong(sent -> sent.acknowledgedMicros - sent.batch.header().createdMicros())
+            .summaryStatistics();
+    assertThat(delays.getMax()).isBetween(0L, SECOND / 2);
+  }
+
+  @Test
   void recoverySyncsTheRecordsOfAKilledProcess() throws IOException {
     SimulatedCollector collector = cluster.collectors.get(0);
     collector.process.killProcess();
@@ -168,5 +182,15 @@ class MembershipChangeTest {
     collector.startProcess();
 
     assertThat(collector.getDisk().hasSynced(unsynced)).isTrue();
+  }
+
+  private void emitLargeReads(int seconds) {
+    for (int count = 0; count < 80 * seconds; count++) {
+      byte[] body = new byte[15_000];
+      cluster.queue.random.nextBytes(body);
+      simulation.workload.emitRead(
+          cluster.emitters.get(count % cluster.emitters.size()), Bytes.wrap(body));
+      cluster.queue.runFor(SECOND / 80);
+    }
   }
 }

@@ -8,7 +8,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The system properties {@code simulation.firstSeed} and {@code simulation.historyCount} select the
@@ -16,15 +15,15 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class SimulationTest {
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void keepsThePromisesUnderRandomFaults(boolean overlapping) {
+  @CsvSource({"false, 0, 200", "true, 0, 50", "true, 20000, 25"})
+  void keepsThePromisesUnderRandomFaults(
+      boolean overlapping, long judgeDelayMicros, long historyCount) {
     long firstSeed = Long.getLong("simulation.firstSeed", 0);
     List<String> failures =
         LongStream.range(
-                firstSeed,
-                firstSeed + Long.getLong("simulation.historyCount", overlapping ? 50 : 200))
+                firstSeed, firstSeed + Long.getLong("simulation.historyCount", historyCount))
             .parallel()
-            .mapToObj(seed -> findFailure(seed, overlapping))
+            .mapToObj(seed -> findFailure(seed, overlapping, judgeDelayMicros))
             .flatMap(Optional::stream)
             .toList();
     assertThat(failures).isEmpty();
@@ -56,9 +55,12 @@ class SimulationTest {
         .isPresent();
   }
 
-  private static Optional<String> findFailure(long seed, boolean overlapping) {
+  private static Optional<String> findFailure(
+      long seed, boolean overlapping, long judgeDelayMicros) {
     try {
       Simulation simulation = new Simulation(seed, Mutation.NONE);
+      simulation.cluster.collectors.forEach(
+          collector -> collector.judgeDelayMicros = judgeDelayMicros);
       History history =
           overlapping ? simulation.runOverlappingFaults() : simulation.runRandomFaults();
       return history.violations.stream()
