@@ -6,7 +6,7 @@
 Maven builds a module only after the modules that it depends on have passed all their tests. The tests of agent, replay, server, system-tests and benchmarks, and Error Prone on each,
 therefore formed one chain, and at most six JVMs ran during its longest link.
 
-A wrapper that adopts each job's orphans and reads `getrusage` measured the work: 14,700 CPU-seconds in all, or 7.7 minutes of 32 cores. So the schedule was the fault, not the amount of work.
+A wrapper that adopts each job's orphans and reads `getrusage` measured 14,700 CPU-seconds in all, or 7.7 minutes of 32 cores, so the schedule seemed to be the only fault. That figure proved too low, as [the result](#result) shows.
 
 ## Options
 
@@ -31,7 +31,16 @@ A gain in this table is therefore the time that left the serial path, not a diff
 | The longest jobs start first | In the order of modules, `SqlFixRerunIT` started after 1,000 s, in a pool of 20 cores. It is the longest test, at 1,056 s |
 | `FleetVerifyIT`, `SlicedCheckoutIT` and the unit tests of collector and controller are split | Their longest parts fell from 1,063 to 572 s (measured), and from 667 to about 340, 743 to about 350 and 379 to about 190 s (sums of their tests) |
 
-The whole run took 1,520 s at load averages of 64 to 205.
+## Result
+
+The whole run took 1,520 s at load averages of 64 to 205. A run on a clean clone, with the servers installed and little else on the machine, took **969 s** and passed. The goal of 15 minutes is missed.
+
+That run was bound by CPU: in two samples the machine was 81 and 89% busy, at load averages of 76 to 100. The wrapper had probably missed the processes that die with a sandbox's PID namespace.
+`SqlFixRerunIT` took 829 s and `bin/lint-modules` 822 s, so they bound the run next. Three ideas are untried:
+
+- `ServiceFixture.listFindings` starts the command line's JVM for each poll, in most end-to-end tests. An HTTP request would do, but five loops send traffic at each poll, and would send more.
+- With the kernel's autogroups, all jobs share one group's CPU share, while each process that starts a session has its own. `setsid` for each job would speed up the two longest.
+- The reruns of `SqlFixRerunIT` and `RerunIT` run one at a time, although most are independent.
 
 ## Tried and dropped
 
