@@ -76,6 +76,7 @@ Each entry records one design decision or measurement: the problem, the options 
 - [Sandbox speed](sandbox-speed.md)
 - [Fewer runs for a verdict](fewer-runs.md)
 - [Reporting first, and the cost of a deep proof](report-first.md)
+- [Where a deep job's time goes](deep-jobs.md)
 - [Cheap steps, runs and starts](cheap-steps.md)
 - [Redeploying into a running sandbox](sandbox-redeployment.md)
 - [Services as deployed](services-as-deployed.md)
