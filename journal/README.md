@@ -45,6 +45,7 @@ Each entry records one design decision or measurement: the problem, the options 
 - [Late and replayed accesses](late-and-replayed-accesses.md)
 - [Occurrence counts](occurrence-counts.md)
 - [Overload](overload.md)
+- [Acknowledgements during a failover](failover-isolation.md)
 - [The backlog of assemblies](assembly-backlog.md)
 - [Slow machines](slow-machines.md)
 - [Zones](zones.md)
