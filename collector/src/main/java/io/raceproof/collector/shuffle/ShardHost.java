@@ -27,8 +27,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs the {@link ShardSet} on a thread of its own, so that analysis delays no acknowledgement and
- * no clock probe. That thread takes its tasks in order: a round is confirmed only after all earlier
- * work, so slow analysis shows as lag at the senders, whose rounds in flight bound the queue.
+ * no clock probe. That thread takes its tasks in order, and an advance runs in short slices between
+ * which rounds are confirmed. Only a long backlog of analysis shows as lag at the senders.
  * Confined to the collector's thread.
  */
 public final class ShardHost {
@@ -44,7 +44,7 @@ public final class ShardHost {
   private final Worker analysis;
   private final ShardSet shards;
   private final Set<RoundId> queuedRoundIds = new HashSet<>();
-  private ShardSet.Output output = new ShardSet.Output(List.of(), Map.of(), List.of(), 0);
+  private ShardSet.Output output = new ShardSet.Output(List.of(), Map.of(), List.of(), Long.MAX_VALUE, 0);
   private boolean advancing;
   private long watermarkMicros;
   private long advancedMicros;
@@ -62,7 +62,7 @@ public final class ShardHost {
     this.analysis = analysis;
     this.onWitness = onWitness;
     this.onTally = onTally;
-    shards = new ShardSet(settings, lateAccesses);
+    shards = new ShardSet(settings, lateAccesses, peers.getClock()::getMonotonicMicros);
   }
 
   public void startEpoch() {
@@ -126,7 +126,13 @@ public final class ShardHost {
           result.witnesses().forEach(onWitness);
           unrecordedWriters.applyCheck(check);
           if (epoch == peers.getEpoch()) {
-            analyzedMicros = Math.min(watermark.sealedMicros(), watermark.replayedMicros());
+            analyzedMicros =
+                Math.min(
+                    result.unfinishedMicros(),
+                    Math.min(watermark.sealedMicros(), watermark.replayedMicros()));
+          }
+          if (result.unfinishedMicros() != Long.MAX_VALUE) {
+            advanceWatermark(unrecordedWriters);
           }
         },
         failure -> {

@@ -1,5 +1,6 @@
 package io.raceproof.collector.shuffle;
 
+import java.util.function.LongSupplier;
 import io.raceproof.analysis.shard.ResourceShard;
 import io.raceproof.analysis.shard.ShardLimits;
 import io.raceproof.analysis.shard.UnexplainedValueListener;
@@ -43,6 +44,18 @@ final class ShardSet {
    */
   private static final long REPLAY_LAG_MICROS = 3_000_000;
 
+  /** An advance ends after this much work, so that the rounds queued behind it are confirmed. */
+  private static final long SLICE_MICROS = 50_000;
+
+  /** The event time that a shard analyzes between two readings of the clock. */
+  private static final long STEP_MICROS = 100_000;
+
+  /**
+   * A shard that is further behind does not yield. Its senders then lag, which withholds credits
+   * and bounds its memory.
+   */
+  private static final long MAX_BACKLOG_MICROS = 30_000_000;
+
   /** How long an agent holds a request's events while its seal advances. */
   private static final long AGENT_HOLD_MICROS = 5_000_000;
 
@@ -64,12 +77,15 @@ final class ShardSet {
    *
    * @param witnesses those found since the previous advance
    * @param tallies those changed since the previous advance
+   * @param unfinishedMicros the time reached by the slowest shard that has yielded, or {@link
+   *     Long#MAX_VALUE}
    * @param evictedThroughMicros see {@link ResourceShard#getEvictedThroughMicros}
    */
   record Output(
       List<Witness> witnesses,
       Map<OccurrenceTally.Key, OccurrenceTally> tallies,
       List<CollectorStatus.HotKey> hotKeys,
+      long unfinishedMicros,
       long evictedThroughMicros) {}
 
   private final class Shard implements WitnessListener {
@@ -85,6 +101,7 @@ final class ShardSet {
     /** Whether a replay has ended since the shard was created. Later replays do not delay it. */
     boolean rebuilt;
 
+    long analyzedMicros;
     long idsExpiredMicros;
     boolean acceptsChunk;
 
@@ -124,12 +141,14 @@ final class ShardSet {
 
   private final CollectorSettings settings;
   private final LateAccesses lateAccesses;
+  private final LongSupplier monotonicClock;
   private final UnpairedAccesses unpairedAccesses;
   private final Shard[] shardsByPartition = new Shard[ClusterMap.PARTITION_COUNT];
   private final List<Witness> witnesses = new ArrayList<>();
   private List<Shard> shards = List.of();
 
-  ShardSet(CollectorSettings settings, LateAccesses lateAccesses) {
+  ShardSet(CollectorSettings settings, LateAccesses lateAccesses, LongSupplier monotonicClock) {
+    this.monotonicClock = monotonicClock;
     this.settings = settings;
     this.lateAccesses = lateAccesses;
     this.unpairedAccesses = new UnpairedAccesses(settings);
@@ -183,15 +202,19 @@ final class ShardSet {
     }
   }
 
-  /** Analyzes the accesses before the watermark. */
+  /** Analyzes the accesses before the watermark, or as many as fit into one slice. */
   Output advanceShards(Watermark watermark, UnexplainedValueListener valueListener) {
     long sealedMicros = watermark.sealedMicros;
     lateAccesses.advanceTo(sealedMicros);
     witnesses.addAll(unpairedAccesses.takeWitnesses(sealedMicros, this::mayBeRewritten));
     Map<OccurrenceTally.Key, OccurrenceTally> tallies = new LinkedHashMap<>();
     long evictedThroughMicros = 0;
+    long unfinishedMicros = Long.MAX_VALUE;
+    long deadlineMicros = monotonicClock.getAsLong() + SLICE_MICROS;
     for (Shard shard : shards) {
-      advanceShard(shard, watermark);
+      if (!advanceShard(shard, watermark, deadlineMicros)) {
+        unfinishedMicros = Math.min(unfinishedMicros, shard.analyzedMicros);
+      }
       shard.occurrences.drainChanges(tallies);
       // A replay may still bring any write.
       if (!watermark.replaying) {
@@ -201,7 +224,7 @@ final class ShardSet {
           Math.max(evictedThroughMicros, shard.resources.getEvictedThroughMicros());
     }
     Output output =
-        new Output(List.copyOf(witnesses), tallies, listHotKeys(), evictedThroughMicros);
+        new Output(List.copyOf(witnesses), tallies, listHotKeys(), unfinishedMicros, evictedThroughMicros);
     witnesses.clear();
     return output;
   }
@@ -213,7 +236,8 @@ final class ShardSet {
         .toList();
   }
 
-  private void advanceShard(Shard shard, Watermark watermark) {
+  /** Returns false if the shard has yielded before the watermark. */
+  private boolean advanceShard(Shard shard, Watermark watermark, long deadlineMicros) {
     long sealedMicros = watermark.sealedMicros;
     if (sealedMicros > 0 && shard.countedThroughMicros == Long.MAX_VALUE) {
       shard.countedThroughMicros = watermark.formerWatermarkMicros - ResourceShard.LOOKAHEAD_MICROS;
@@ -225,10 +249,18 @@ final class ShardSet {
           shard.epoch,
           TimeUnit.MICROSECONDS.toMillis(watermark.monotonicMicros - shard.createdMicros));
     }
-    shard.resources.advanceTo(
+    long targetMicros =
         shard.rebuilt
             ? sealedMicros
-            : Math.min(sealedMicros, watermark.replayedMicros - REPLAY_LAG_MICROS));
+            : Math.min(sealedMicros, watermark.replayedMicros - REPLAY_LAG_MICROS);
+    do {
+      long stepMicros =
+          Math.min(
+              targetMicros,
+              Math.max(shard.analyzedMicros + STEP_MICROS, targetMicros - MAX_BACKLOG_MICROS));
+      shard.resources.advanceTo(stepMicros);
+      shard.analyzedMicros = Math.max(shard.analyzedMicros, stepMicros);
+    } while (shard.analyzedMicros < targetMicros && monotonicClock.getAsLong() < deadlineMicros);
     if (shard.rebuilt) {
       shard.occurrences.evictBefore(sealedMicros - 2 * settings.getRetentionMicros());
     }
@@ -236,6 +268,7 @@ final class ShardSet {
       shard.idsExpiredMicros = sealedMicros;
       shard.batchIds.expireOldIds();
     }
+    return shard.analyzedMicros >= targetMicros;
   }
 
   private boolean mayBeRewritten(long patternId) {

@@ -1,0 +1,137 @@
+package io.raceproof.collector.shuffle;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import org.junit.jupiter.api.BeforeEach;
+import io.raceproof.protocol.codec.Bytes;
+import java.util.concurrent.Callable;
+import io.raceproof.collector.peer.ClusterClock;
+import io.raceproof.protocol.cluster.ClusterMap;
+import io.raceproof.collector.CollectorSettings;
+import java.util.function.Consumer;
+import io.raceproof.collector.window.CoverageGaps;
+import java.util.Deque;
+import java.util.List;
+import io.raceproof.collector.lookup.LookupClient;
+import io.raceproof.protocol.cluster.Member;
+import io.raceproof.collector.peer.PeerMessage;
+import io.raceproof.collector.peer.Peers;
+import io.raceproof.protocol.cluster.Role;
+import io.raceproof.collector.platform.Scheduler;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import io.raceproof.collector.window.UnrecordedWriterReporter;
+import io.raceproof.collector.window.WindowMonitor;
+import io.raceproof.collector.platform.Worker;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** Each reading of the clock advances it, as if every step of the analysis took that long. */
+class ShardHostTest implements Scheduler, Worker {
+  private static final long SECOND = 1_000_000;
+  private static final long START_MICROS = 1000 * SECOND;
+  private static final Member SELF = new Member("a", 1, Set.of(Role.COLLECTOR), "a", "", "a");
+
+  private final Deque<Runnable> tasks = new ArrayDeque<>();
+  private final List<PeerMessage> replies = new ArrayList<>();
+  private final Peers peers =
+      new Peers(SELF, (receiver, message) -> replies.add(message), new ClusterClock(this));
+  private final ShardHost host =
+      new ShardHost(
+          peers,
+          CollectorSettings.DEFAULT,
+          this,
+          new LateAccesses(CollectorSettings.DEFAULT),
+          witness -> {},
+          (key, tally) -> {});
+  private long nowMicros;
+
+  @BeforeEach
+  void analyzeThroughTheStart() {
+    peers.setMap(ClusterMap.EMPTY.rebalancePartitions(List.of(SELF), Set.of()));
+    host.startEpoch();
+    advanceWatermark(START_MICROS);
+    runAllTasks();
+  }
+
+  @Test
+  void roundIsConfirmedWhileTheShardsCatchUpWithAStalledWatermark() {
+    advanceWatermark(START_MICROS + 20 * SECOND);
+    host.handleRequest(
+        SELF, new PeerMessage.ShuffleRequest(peers.getEpoch(), 1, Bytes.EMPTY, List.of()));
+
+    tasks.remove().run();
+    tasks.remove().run();
+
+    assertThat(replies).containsExactly(new PeerMessage.ShuffleReply(peers.getEpoch(), 1));
+    assertThat(host.getAnalyzedMicros()).isStrictlyBetween(START_MICROS, START_MICROS + SECOND);
+    runAllTasks();
+    assertThat(host.getAnalyzedMicros()).isEqualTo(START_MICROS + 20 * SECOND);
+  }
+
+  @Test
+  void oneSliceLeavesABacklogOfAtMostThirtySeconds() {
+    advanceWatermark(START_MICROS + 100 * SECOND);
+
+    tasks.remove().run();
+
+    assertThat(host.getAnalyzedMicros())
+        .isBetween(START_MICROS + 70 * SECOND, START_MICROS + 71 * SECOND);
+  }
+
+  private void advanceWatermark(long sealedMicros) {
+    peers.recordProgress(
+        SELF,
+        new PeerMessage.Progress(
+            peers.getEpoch(),
+            sealedMicros,
+            Long.MAX_VALUE,
+            sealedMicros,
+            0,
+            0,
+            0,
+            0,
+            false,
+            new PeerMessage.Load(0, 0, false, null, PeerMessage.SamplingSchedule.NONE),
+            new PeerMessage.ClockReading(0, 0, 0, 0),
+            true));
+    host.advanceWatermark(
+        new UnrecordedWriterReporter(
+            peers,
+            new WindowMonitor(peers, this),
+            new LookupClient(peers, this),
+            new CoverageGaps(this)));
+  }
+
+  private void runAllTasks() {
+    while (!tasks.isEmpty()) {
+      tasks.remove().run();
+    }
+  }
+
+  @Override
+  public <T> void submitTask(
+      Callable<T> task, Consumer<T> onSuccess, Consumer<Exception> onFailure) {
+    tasks.add(
+        () -> {
+          try {
+            onSuccess.accept(task.call());
+          } catch (Exception e) {
+            throw new AssertionError(e);
+          }
+        });
+  }
+
+  @Override
+  public long getWallMicros() {
+    return START_MICROS;
+  }
+
+  @Override
+  public long getMonotonicMicros() {
+    nowMicros += 20_000;
+    return nowMicros;
+  }
+
+  @Override
+  public void scheduleTask(long delayMicros, Runnable task) {}
+}
