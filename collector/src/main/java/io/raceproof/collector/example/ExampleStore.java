@@ -145,10 +145,16 @@ final class ExampleStore {
     }
   }
 
-  synchronized List<ExampleSource.Example> listExamples(List<Resource> keys) {
-    return streamEntries()
-        .map(Entry::example)
-        .filter(example -> example.site().usesAny(keys))
+  /** Many sites share a template, which is matched once and without the lock. */
+  List<ExampleSource.Example> listExamples(List<Resource> keys) {
+    record Scope(String store, KeyTemplate template) {}
+    Map<Scope, Boolean> matches = new HashMap<>();
+    return listStoredExamples().stream()
+        .filter(
+            example ->
+                matches.computeIfAbsent(
+                    new Scope(example.site().store(), example.site().keys()),
+                    unused -> example.site().usesAny(keys)))
         .toList();
   }
 
