@@ -28,8 +28,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Runs the {@link ShardSet} on a thread of its own, so that analysis delays no acknowledgement and
  * no clock probe. That thread takes its tasks in order, and an advance runs in short slices between
- * which rounds are confirmed. Only a long backlog of analysis shows as lag at the senders.
- * Confined to the collector's thread.
+ * which rounds are confirmed. Only a long backlog of analysis shows as lag at the senders. Confined
+ * to the collector's thread.
  */
 public final class ShardHost {
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardHost.class);
@@ -44,7 +44,8 @@ public final class ShardHost {
   private final Worker analysis;
   private final ShardSet shards;
   private final Set<RoundId> queuedRoundIds = new HashSet<>();
-  private ShardSet.Output output = new ShardSet.Output(List.of(), Map.of(), List.of(), Long.MAX_VALUE, 0);
+  private ShardSet.Output output =
+      new ShardSet.Output(List.of(), Map.of(), List.of(), Long.MAX_VALUE, 0);
   private boolean advancing;
   private long watermarkMicros;
   private long advancedMicros;

@@ -1,6 +1,5 @@
 package io.raceproof.collector.shuffle;
 
-import java.util.function.LongSupplier;
 import io.raceproof.analysis.shard.ResourceShard;
 import io.raceproof.analysis.shard.ShardLimits;
 import io.raceproof.analysis.shard.UnexplainedValueListener;
@@ -24,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -224,7 +224,8 @@ final class ShardSet {
           Math.max(evictedThroughMicros, shard.resources.getEvictedThroughMicros());
     }
     Output output =
-        new Output(List.copyOf(witnesses), tallies, listHotKeys(), unfinishedMicros, evictedThroughMicros);
+        new Output(
+            List.copyOf(witnesses), tallies, listHotKeys(), unfinishedMicros, evictedThroughMicros);
     witnesses.clear();
     return output;
   }

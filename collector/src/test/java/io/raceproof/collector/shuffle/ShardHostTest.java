@@ -1,29 +1,30 @@
 package io.raceproof.collector.shuffle;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeEach;
-import io.raceproof.protocol.codec.Bytes;
-import java.util.concurrent.Callable;
-import io.raceproof.collector.peer.ClusterClock;
-import io.raceproof.protocol.cluster.ClusterMap;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.raceproof.collector.CollectorSettings;
-import java.util.function.Consumer;
-import io.raceproof.collector.window.CoverageGaps;
-import java.util.Deque;
-import java.util.List;
 import io.raceproof.collector.lookup.LookupClient;
-import io.raceproof.protocol.cluster.Member;
+import io.raceproof.collector.peer.ClusterClock;
 import io.raceproof.collector.peer.PeerMessage;
 import io.raceproof.collector.peer.Peers;
-import io.raceproof.protocol.cluster.Role;
 import io.raceproof.collector.platform.Scheduler;
-import java.util.Set;
-import org.junit.jupiter.api.Test;
+import io.raceproof.collector.platform.Worker;
+import io.raceproof.collector.window.CoverageGaps;
 import io.raceproof.collector.window.UnrecordedWriterReporter;
 import io.raceproof.collector.window.WindowMonitor;
-import io.raceproof.collector.platform.Worker;
-import static org.assertj.core.api.Assertions.assertThat;
+import io.raceproof.protocol.cluster.ClusterMap;
+import io.raceproof.protocol.cluster.Member;
+import io.raceproof.protocol.cluster.Role;
+import io.raceproof.protocol.codec.Bytes;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** Each reading of the clock advances it, as if every step of the analysis took that long. */
 class ShardHostTest implements Scheduler, Worker {

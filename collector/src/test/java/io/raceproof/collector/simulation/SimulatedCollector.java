@@ -52,6 +52,10 @@ final class SimulatedCollector implements CollectorRegistry, CandidateSink {
   long diskDelayMicros;
   long replayDelayMicros;
   long analysisDelayMicros;
+
+  /** What the shards take for each 100 ms of event time, if it was not 0 at the start. */
+  long analysisStepMicros;
+
   long lookupDelayMicros;
 
   /** The duration of each task that judges windows or witnesses. */
@@ -121,7 +125,10 @@ final class SimulatedCollector implements CollectorRegistry, CandidateSink {
           process.createWorker(
               () -> cluster.network.drawDelayMicros() + diskDelayMicros,
               getDisk()::takeWriteMicros);
-      case "analysis" -> process.createWorker(() -> analysisDelayMicros, () -> 0);
+      case "analysis" ->
+          analysisStepMicros > 0
+              ? process.createComputingWorker(() -> analysisStepMicros)
+              : process.createWorker(() -> analysisDelayMicros, () -> 0);
       case "candidates", "seals", "views" -> process.createWorker(() -> judgeDelayMicros, () -> 0);
       case "scrub" -> process.createWorker(() -> SCRUB_READ_MICROS + readDelayMicros, () -> 0);
       default ->

@@ -5,6 +5,7 @@ import io.raceproof.collector.platform.Worker;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -14,6 +15,11 @@ final class SimulatedProcess implements Scheduler {
   private final EventQueue queue;
   private final Deque<Runnable> deferredTasks = new ArrayDeque<>();
   private long clockOffsetMicros;
+
+  // The cost of each clock reading in the running task of a computing worker, and their sum.
+  private long stepMicros;
+  private long computedMicros;
+
   private boolean alive = true;
   private boolean paused;
   private boolean busy;
@@ -29,7 +35,8 @@ final class SimulatedProcess implements Scheduler {
 
   @Override
   public long getMonotonicMicros() {
-    return queue.getNowMicros() - EventQueue.START_MICROS;
+    computedMicros += stepMicros;
+    return queue.getNowMicros() - EventQueue.START_MICROS + computedMicros;
   }
 
   @Override
@@ -71,6 +78,45 @@ final class SimulatedProcess implements Scheduler {
                 throw new IllegalStateException("a worker task failed", e);
               }
             });
+      }
+    };
+  }
+
+  /**
+   * Returns a worker whose tasks compute for {@code stepCosts} between two readings of the clock.
+   */
+  Worker createComputingWorker(LongSupplier stepCosts) {
+    Worker instant =
+        createWorker(
+            () -> 0,
+            () -> {
+              long micros = Math.max(0, computedMicros);
+              stepMicros = 0;
+              computedMicros = 0;
+              return micros;
+            });
+    Deque<Runnable> waiting = new ArrayDeque<>();
+    return new Worker() {
+      @Override
+      public <T> void submitTask(
+          Callable<T> task, Consumer<T> onSuccess, Consumer<Exception> onFailure) {
+        waiting.add(
+            () ->
+                instant.submitTask(
+                    () -> {
+                      stepMicros = stepCosts.getAsLong();
+                      computedMicros = -stepMicros;
+                      return task.call();
+                    },
+                    result -> {
+                      waiting.remove();
+                      Optional.ofNullable(waiting.peek()).ifPresent(Runnable::run);
+                      onSuccess.accept(result);
+                    },
+                    onFailure));
+        if (waiting.size() == 1) {
+          waiting.element().run();
+        }
       }
     };
   }
