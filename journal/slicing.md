@@ -59,6 +59,8 @@ so the pair bounds nothing about one proof.
 
 - Slicing starts from five processes. With 15 hops in three processes, a lost update ran whole, with over 160 steps, and the checker twice rejected its schedule for an outside order. The cause was not found.
   An untested guess: a step's key has its process and methods but not its endpoint, so the scheduler may take one hop's write for another's. The checker matches steps by their paths.
+  A second guess: a cache hit where production missed shifts those paths, so the checker may take one call for the next. One attempt to reproduce it failed
+  (`bin/fleet verify --services 15 --depth 15 --processes 3 --flows stock/write-back`): whole replays took over two minutes each on shared cores, and the bug was still `pending` after 180 s, with 60 jobs queued.
   A limit on live entries would slice such traces too, but would also change long chains and retry loops, on which it was not tested.
 - A twin that refuses a request needs every service after the refusal, because that request has no recorded reply there: 18 to 21 processes in the fleet. If production refused both, nothing shows the final charge, and the twin is `inconclusive`.
 - A lock in a sibling's memory ended as `inconclusive` after 160 schedules in the feasible scope. It is never reported.
