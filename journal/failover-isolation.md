@@ -45,6 +45,25 @@ Two things had depended on there being one thread:
 The threads' gain was measured only together with these. [The manual](../docs/collector.md#failover) has the runs. With eight collectors on an idle machine, **the former build did not collapse**:
 it only needed longer to recover. The total CPU time was the same, so the work has moved rather than shrunk.
 
+## The second peak: the shards' thread
+
+With these changes, a second run at full size stalled again, with the acknowledging thread 25 to 35% busy. A profiler that was started on single collectors probably triggered it, but all collectors had refused in pulses before that.
+
+One task analyzed everything up to the watermark, and rounds were confirmed behind it. After a stall of N seconds, the busiest shard took nearly N seconds, during which no round was confirmed, so the watermark stalled again.
+The wrong guess was that only a rebuild makes long advances: pacing the replay treated that case alone. The first peak's lag of 1 to 7 s before its fault may have been the same loop.
+
+| Option | Result |
+|---|---|
+| Confirm a round on receipt | Not built. Nothing would bound the queue of a slow shard |
+| Slices, and backpressure as soon as a backlog exists | Not built. Every stall makes a backlog, so the loop would remain |
+| **Slices of 50 ms, and no yielding past a backlog of 30 s** | Chosen. In the simulation, with a shard that is 90% busy and one stall of 2.5 s, the longest acknowledgement fell from 1.1 to 0.11 s |
+
+The simulation shows a delay, not the lasting collapse. Slices add no capacity, and the busiest shards' threads were 80 to 89% busy at 22,000 to 24,000 checkouts/s.
+Their profile is flat: 57% of an advance finds conflicts, 12% looks for earlier checks, and 10% appends and links.
+Under a lasting overload of the shards, findings can now be 30 s later than before.
+
+Searches for examples took 1,872 of that run's 16,386 samples. They now match each distinct template once, with an unmeasured gain.
+
 ## What a map change reads
 
 The aim was that it never reads the log that only deferred classes retain. **That is not met:** the log is bounded instead, at about 7 minutes.
