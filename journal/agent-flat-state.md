@@ -72,7 +72,7 @@ Its first version had a fault that a test then showed: a batch waited for the en
 
 ## Result
 
-docs/agent.md has the final three runs on an idle AMD machine: 74 to 89 µs with small bodies and 460 to 518 with large ones, against 95 to 98 and 654 to 723 for `3e4ec1ee`.
+The final three runs on an idle AMD machine gave 74 to 89 µs with small bodies and 460 to 518 with large ones, against 95 to 98 and 654 to 723 for `3e4ec1ee`.
 That gain includes the earlier tuning in agent-overhead.md. The totals are no lower than those published before this work (66 to 85, and 462 to 492), although the emitter's threads fell from 47 to 42 µs
 with small bodies. The benchmark has become harder, since a request's large batch bytes rose from 7,300 to 9,300 without the bias above, and the hooks for reactive libraries
 arrived in between. 085caa3b was not run on that machine with the corrected benchmark, so the gain of a tenth rests on the local runs alone.

@@ -57,3 +57,10 @@ Two collectors would also store them, and the buffer would bridge a shorter outa
 | Keep large bodies in the service until a candidate needs them | Most of the 290 µs that size adds | They die with the process, and 26 MiB hold only two seconds of this benchmark |
 
 Only the last reaches the target, and it gives up a promise. Equal bodies are already scanned once, a callee with the agent stores a hop's bodies alone, and a sampled-out event is not scanned or compressed.
+
+## Result
+
+docs/agent.md has three runs of the unchanged path beside `3e4ec1ee`: 452, 500 and 501 µs against 669, 658 and 707, and OpenTelemetry's 132, 127 and 141. That gain comes from the earlier entries.
+
+Small requests took 91, 98 and 102 µs, where 74 to 89 were published before, and are within the error of `3e4ec1ee`'s 95, 119 and 94. The agent's own threads are unchanged at 42 µs, which is 20 below that release.
+So the service's threads took about 55 µs against its 40. Whether that is noise, the `baggage` header or a later hook is not known.
