@@ -74,6 +74,10 @@ The aim was that it never reads the log that only deferred classes retain. **Tha
 | Send only the receipts of the old part | It saves the shards' work, 12 of 46 ns per event with 32 collectors. The lost collector's old classes would not be found again, and only the leader's memory knows them, so a zone's loss could lose them uncounted |
 | **Pin less, and for a limited time** | Chosen. A lost collector's deferred classes are found again from the log. Those that expire count as shed |
 
+**A later run showed that this choice was wrong for a zone's loss.** With nine collectors and 5,700 live checkouts/s, one destroyed collector was rebuilt in 19 s. After a zone was cut off too, five collectors replayed 250 s of log at about three times
+real time, and the zone's return restarted that with 335 s. The rebuilding shards' threads were 74 to 97% busy and the acknowledging ones 14 to 42%, so the limit was not the pacing.
+The estimate of the shards' share came from generated events, and live ones cost them far more. Sending only the receipts of the old part would remove about 60% of that work, and a thread for each rebuilding shard would use the idle cores. Neither is built.
+
 The first version of the recurring class's test used four services, and failed with the fix too. Its rarer classes had not recurred, and still pinned the log. A real backlog has such classes, so the bound matters more than the narrower pin.
 
 If the leader changes and a class expires before its next offer, it is not counted as shed. Its collector's warning is then the only record.
