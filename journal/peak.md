@@ -105,4 +105,5 @@ So late emitters alone are not enough. The waiting witnesses are probably needed
 
 - Rehearsal, on 83 cores: with all 400 services in the catalog and 32 otherwise idle sandbox cores, where does the time from a first harm to its report go? 400 JVMs and the sandboxes do not fit one machine together.
   It also tests the smaller archive, the timeline's collection, and the three waves.
+- A second rehearsal: do the changes to the queue, the proofs and the collectors shorten that time, and do the scripts still work with them?
 - Full size: where does that time go at 30,000 checkouts/s while the cluster is healthy? Do the collectors now recover from the loss of one, and of a zone, and is every acknowledged event analyzed afterwards?
