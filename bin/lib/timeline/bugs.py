@@ -7,7 +7,7 @@ from datetime import datetime
 from .results import Replay, Timeline
 from .tables import NEVER, find_quantile, print_table
 
-STAGES = ("witness found", "window complete", "accepted", "queued", "leased", "schedule found", "reported", "minimized")
+STAGES = ("witness found", "complete and offered", "accepted", "queued", "leased", "schedule found", "reported", "minimized")
 
 
 def parse_time(text: str) -> float:
@@ -39,11 +39,11 @@ def measure_bug(timeline: Timeline, flow: dict) -> tuple[list[float], list[objec
         return [report_time - harm_time if stage == "reported" else NEVER for stage in STAGES], ["", "", len(replays)]
 
     times_by_stage = timeline.times_by_witness[witness]
-    seal = timeline.seals_by_collector.get(timeline.collectors_by_witness.get(witness, ""), {}).get(int(witness.end_time))
     replay_times = replay.times_by_stage if replay else {}
     times = [
         min((time for each in witnesses for times in timeline.times_by_witness[each].values() for time in times), default=NEVER),
-        seal.time if seal and seal.is_complete else NEVER,
+        # A collector offers a witness as complete once the windows of its own key are.
+        min(times_by_stage["offered"] + times_by_stage["accepted"], default=NEVER),
         *(min(times_by_stage[stage], default=NEVER) for stage in ("accepted", "queued", "leased")),
         replay_times.get("proving", NEVER),
         report_time,

@@ -71,6 +71,9 @@ def print_collectors(timeline: Timeline, from_time: float, to_time: float, fault
         for name, fraction in (("median", 0.5), ("slowest 1%", 0.99)):
             values_by_phase[f"acknowledgement, {name}, ms"][collector] = find_quantile(millis_by_collector[collector], fraction)
             values_by_phase[f"window end to decided, {name}, s"][collector] = find_quantile(delays, fraction)
+        values_by_phase["seconds with an incomplete window"][collector] = sum(
+            not seal.is_complete for second, seal in seals.items() if from_time <= second < to_time
+        )
         if fault_time is not None:
             values_by_phase["fault to timely windows, s"][collector] = measure_recovery(seals, fault_time)
     print_table(

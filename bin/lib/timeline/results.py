@@ -58,7 +58,6 @@ class Timeline:
         self.acknowledgements: list[Acknowledgement] = []
         self.seals_by_collector: dict[str, dict[int, Seal]] = defaultdict(dict)
         self.times_by_witness: dict[Witness, dict[str, list[float]]] = defaultdict(lambda: defaultdict(list))
-        self.collectors_by_witness: dict[Witness, str] = {}
         self.keys_by_hash: dict[str, str] = {}
         self.replays: list[Replay] = []
         self._replays_by_process: dict[str, Replay] = {}
@@ -79,7 +78,6 @@ class Timeline:
             self.times_by_witness[witness]["incomplete" if values[3:4] == ["false"] else stage].append(time)
             if stage == "queued":
                 self.keys_by_hash[witness.key_hash] = values[4]
-                self.collectors_by_witness[witness] = node
             elif stage == "replaying":
                 self.replays.append(Replay(witness, time))
                 self._replays_by_process[process] = self.replays[-1]

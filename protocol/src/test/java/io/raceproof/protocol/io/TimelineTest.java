@@ -40,7 +40,8 @@ class TimelineTest {
     addLine(101, "collector", Stage.FOUND, refuted);
     addLine(102, "collector", Stage.SEALED, 100, 0);
     addLine(102, "collector", Stage.QUEUED, stuck, true, "elm:\tstock");
-    addLine(103, "collector", Stage.SEALED, 101, 0);
+    addLine(102, "collector", Stage.OFFERED, proven, false);
+    addLine(103, "collector", Stage.OFFERED, proven, true);
     addLine(104, "collector", Stage.ACCEPTED, proven);
     addLine(105, "collector", Stage.QUEUED, proven, true, "oak:stock");
     addLine(106, "worker", Stage.LEASED, proven);
@@ -64,7 +65,7 @@ class TimelineTest {
         .contains(
             "| reported | 15.5 | never | never |",
             "| fast | high | 1.0 | 3.0 | 4.0 | 5.0 | 6.0 | 11.0 | 15.5 | 20.0 | 1.0 | 2.0 | 2 |",
-            "| stuck | pending | 2.0 | 2.0 | never | 2.0 | never |",
+            "| stuck | pending | 2.0 | never | never | 2.0 | never |",
             "| reproduced, anomaly | 1 | 2.0 | 3.0 | 4.0 | 5.0 |",
             "| checkout, with its audit | 100 | 8.0 | 64.0 | 512.0 |");
     assertThat(process.waitFor()).isZero();
