@@ -107,3 +107,4 @@ So late emitters alone are not enough. The waiting witnesses are probably needed
   It also tests the smaller archive, the timeline's collection, and the three waves.
 - A second rehearsal: do the changes to the queue, the proofs and the collectors shorten that time, and do the scripts still work with them?
 - Full size: where does that time go at 30,000 checkouts/s while the cluster is healthy? Do the collectors now recover from the loss of one, and of a zone, and is every acknowledged event analyzed afterwards?
+- After the full-size run had collapsed, on a quarter of the machines: with bounded analysis steps and no profiler, does the cluster stay timely at a similar load per collector, and through the loss of a collector and of a zone?
