@@ -11,7 +11,7 @@ Two smaller questions also need machines:
 - What does a checkout cost on them, with 20 JVMs on eight cores and tunnelled packets? That sizes the peak. Six fleet hosts answer it, and also rehearse the faults and the collection of results.
 - Do 32 collector cores survive a step from 2.5 to 10 million generated events/s? The generators alone need more than one machine.
 
-[Performance](../docs/performance.md) has the results. All runs together took 489 core-hours, of which the peak took 422.
+The first peak has [its own results](first-peak-measurements.md). Its runs together took 489 core-hours, of which the peak took 422. [The second peak](#the-second-peak) follows at the end.
 
 ## A cheaper checkout
 
@@ -108,3 +108,41 @@ So late emitters alone are not enough. The waiting witnesses are probably needed
 - A second rehearsal: do the changes to the queue, the proofs and the collectors shorten that time, and do the scripts still work with them?
 - Full size: where does that time go at 30,000 checkouts/s while the cluster is healthy? Do the collectors now recover from the loss of one, and of a zone, and is every acknowledged event analyzed afterwards?
 - After the full-size run had collapsed, on a quarter of the machines: with bounded analysis steps and no profiler, does the cluster stay timely at a similar load per collector, and through the loss of a collector and of a zone?
+
+### Answers
+
+[Performance](../docs/performance.md) and [where the time goes](where-time-goes.md) have the figures.
+
+| Run | Core-hours | Answer |
+|---|---|---|
+| Rehearsal | 11 | The time went to the sandbox slots: 2 of 10 bugs. Its one report on a correct flow was the wrong label again |
+| Second rehearsal, and a smoke test | 10 | 6 of 9. It also showed that the scoring host needs the server's jars |
+| Full size | 373 | The collectors collapsed before any planned fault, so the main question has no answer at that size |
+| A quarter | 90 | Timely while healthy and through a collector's loss, with an exact ledger. A zone's loss delays reports by minutes |
+
+### The collapse
+
+The acknowledging thread, which was saturated in the first peak, now stayed below 45%. The next limit was the analysis thread.
+
+1. The watermark is the minimum of 2,500 emitters' seals, so it stalls and then jumps.
+2. Each collector analyzed the whole jump in one task. Shuffled accesses were confirmed on the same thread, behind it.
+3. Every sender's lag then passed 3 s, so all 33 collectors withheld credits.
+4. The emitters sealed later, and the next jump was longer.
+
+The first guess was that this happened to a healthy cluster. The threads' counters showed otherwise: in both long stalls, the busy collectors were those on which a flight recording had just started, probably because that deoptimizes the hot loops.
+**So the measurement very likely triggered the collapse.** The weakness is real all the same. The pulses began 70 s before the first recording, the loop went on for 90 s without one, and a slow machine is within the targets.
+
+The fleet reached 21,200 to 24,200 checkouts/s, against 26,300 in the first peak on as many hosts. The hypervisor took more of their time, and 56 checkouts in flight instead of 40 did not help.
+The services' CPU per checkout was 38 ms against 30 ms, from an earlier point of their warm-up. Whether the agent's changes add to that is not known.
+
+### Mistakes and choices
+
+- Do not attach a profiler during the interval that is measured. Start the recording with the JVM, or use the threads' counters, which were enough to find the cause.
+- About 200 s, or 105 core-hours, went to halving and pausing the load in the hope of a healthy wave. Ending the run at once would have paid for a second one at half size.
+- The quarter-size run had the peak's load per collector, but a shorter wait for the slowest machine, and no slowed collector. It does not show that slices cure the collapse. The old build did not run at that size.
+- Its load ended 30 s after the zone returned, so the third wave's bugs had no later occurrence.
+- 33 collectors ran instead of 36, to make room for more workers within 256 machines.
+- The archive for a fleet host shrank to 25 MB. Starting the machines, copying and starting the services took 226 s, against 305 s for the first two alone.
+- Destroying the fleet's hosts first lets the ledger settle at a ninth of the cost.
+- `score` did not end within 14 s on a saturated host, and needs every gateway. Both runs were scored afterwards from the collected files, with a throwaway caller of `Scorer`.
+- Sandboxes wrote a line and its line break separately, which interleaved the first rehearsal's timeline.

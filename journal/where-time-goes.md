@@ -2,11 +2,77 @@
 
 The main job is to turn a bug's first harm into a report. [`bin/scale timeline`](../docs/fleet.md#where-the-time-goes) prints the figures.
 
+## At full size
+
+Ten bugs and their twins began to race at once, inside checkouts of 15 to 40 of 400 services, with 32 sandbox cores. [Performance](../docs/performance.md) describes both runs.
+
+**The full-size column is not that of a healthy cluster.** Its collectors fell behind just as the races began, after a profiler had been attached to three of them. So the second column shows the healthy path,
+on a quarter of the load and with analysis in slices. Each column is one run. With nine or ten bugs, the 90% and the last are nearly the same bug.
+Further workers joined 96 s and 72 s after the first harms, when all but one of the reporting jobs had been leased.
+
+| Measure | Full size: 256 machines, 24,200 checkouts/s | A quarter: 81 machines, 5,700 checkouts/s |
+|---|---|---|
+| **First harm to report** | 5 of 9, after 62 to 132 s | 8 of 10, after 9 to 80 s |
+| **The hardware's limit,** counted [below](#the-limit) | 3 s. The median is 44 times that | 3 s. The median is 11 times that |
+| *Seconds from first harm until half; 90%; the last of the bugs* | | |
+| Witness found | 36; 40; 40 | 2.4; 2.5; 3.7 |
+| Its windows complete, and accepted by the controller | 55; 81; 81 | 2.5; 2.5; 3.7 |
+| Candidate assembled and queued | 57; never | 6.9; 8.2; 8.3 |
+| Leased | 87; never | 7.4; 8.2; 8.3 |
+| Harmful schedule found | 117; never | 24; 104; never |
+| Proven and reported | 132; never | 34; never |
+| Minimized | 155; never | 61; 217; never |
+| Of the time to each report, waiting for process starts | 1 to 6 s | 1.5 to 8 s |
+| *Half; 90%; the last of the collectors* | | |
+| Median batch, created to acknowledged | 3.6; 4.5; 6.2 s. Before the races: 335; 447; 476 ms | 109; 116; 116 ms |
+| Median window, end to decided | 26; 26; 27 s. Before: 11; 12; 13 s | 1.8; 2.3; 2.3 s |
+| Timely windows after a collector's loss | Not run under load | 4.0; 4.9; 4.9 s |
+| Timely windows after a zone's loss | Not run | 60; 125; 125 s, with the zone back after 75 s |
+| *Median; slowest 1%* | | |
+| Checkout, with its audit | 240; 1,920 ms | 64; 640 ms |
+| Batch, created to acknowledged | 3.8; 14.8 s. Before: 320; 3,161 ms | 109; 243 ms |
+| Of that, inside the collector | 147; 474 ms | 104; 223 ms |
+| *Computing (user code); sending and other kernel work; disk wait; stolen; idle, in % of the cores* | | |
+| Collectors | 33; 15; 0.3; 8; 44 | 29; 13; 0.6; 6; 52 |
+| Controllers | 16; 6; 0.2; 1; 77 | 10; 8; 0.5; 7; 75 |
+| Sandbox workers | 43; 17; 0; 3; 37 | 55; 18; 0; 11; 17 |
+| Fleet hosts | 36; 25; 0; 12; 27 | 37; 20; 0; 8; 35 |
+| Collectors' MB/s sent; written | 1,735; 341 | 424; 154 |
+| *Slot time: process starts; search; proof; minimization* | 28; 70; 2; 1% | 20; 65; 7; 8% |
+| **Waiting for what** | Batches waited in the emitters for credits, and credits for the slowest collector's analysis | A bug waited for its own job, which runs on one core |
+| **Why the last were last** | Slower machines: for 20 s one analysis thread was 94% busy while the median one was idle. Two bugs then stayed incomplete, one was inconclusive and one an anomaly | More work: the last report's search took 35 s and its proof 36 s. Two bugs ended as anomalies |
+
+The shares are from `/proc/stat`, over the 85 s and the 70 s after the first harms and the 12 to 18 s before them. The tunnel's process is about 5% of a collector's cores, and is counted in the first two shares.
+
+### The limit
+
+It counts what any proof by replay needs on that hardware. The racing checkouts end and are stored twice (0.1 s). Eight deep slices of about seven processes and two of one start, at the measured 1.3 s
+each, on 32 cores (2.4 s). Each bug then needs five runs of two checkouts: two serial orders, the race, and two repetitions (0.6 s at an unloaded checkout's 64 ms). It leaves out the twins and the harmless classes, which a perfect order would run later.
+
+### What stands in the way
+
+| Obstacle | Measurement | What would remove it |
+|---|---|---|
+| A proof is a long serial search | 17 to 72 s from lease to report for a deep bug, of which process starts are 4 to 8 s. In the second rehearsal, jobs had up to 235 runs of 0.5 to 0.9 s, and 43% of the stack samples waited for quiescence | Fewer runs before the report, and one job's experiments on several cores. More workers do not help: every bug had a slot within 9 s |
+| Assembly of a deep candidate | 4 to 6 s, against 0.2 s for a hot row. It waits for deliveries of queue messages that nobody consumes | Knowing which queues have no consumer |
+| One-second windows and their seals | 2.4 s, which is most of the limit | Offering a witness before its window is sealed |
+| Every collector waits for the slowest | With 33 collectors, all withheld credits at once from 82 s on, before any profiler. In the collapse 44% of their cores were idle | Slices are in, but not tested at full size. The watermark is still the minimum over all emitters |
+| One analysis thread for each collector | At 21,200 checkouts/s it is 46% busy on the median collector, and 71% on the busiest. Pairing is over 80% of it | Several threads, or fewer pairs on counters and logs |
+| The replay after a zone's loss | It gained 2.3 s per second on 250 s of log, with 52% of the cores idle. It started again when the zone returned, and without any load it still gained only 2.5 s per second | Pacing by the idle cores, and not retaining the log for sampled classes |
+| Deferred classes during incomplete windows | They rose from 15,000 to 460,000, and judging them then was the collectors' busiest thread | A bound on them |
+
+The aim of twice the limit, 6 s, is missed even by the hot rows, at 9 and 10 s.
+
+### Between the tables
+
+The same fleet as column A below, at 70 checkouts/s, ran after the first changes to the queue and the proofs and with six slots on each worker. Six of nine harmful bugs were reported, after 7 to 53 s, where two had been.
+The changes were not measured one by one here, and the first run's fleet was saturated.
+
 ## The first table, below full size
 
 **This is not the full size.** Column A ran on 18 machines: 400 services in 404 JVMs at 150 checkouts/s, six two-core collectors and 32 sandbox cores. Its fleet hosts were saturated.
 Column B ran on one machine: 40 services, on nine cores that other work also used, so it shows only what starvation does. Both are one run of `f608feec`'s product code, in which 10 bugs and their twins began to race at once.
-Column C is what [the first peak](peak.md#the-peak) measured, at full size but after a collector's loss.
+Column C is what [the first peak](first-peak-measurements.md#the-peak) measured, at full size but after a collector's loss.
 
 | Measure | A: 18 machines | B: one machine | C: first peak |
 |---|---|---|---|
@@ -26,15 +92,12 @@ Column C is what [the first peak](peak.md#the-peak) measured, at full size but a
 | *Median; slowest 1%* | | | |
 | Checkout | 0.58; 9.2 s | 41; 90 s | |
 | Batch, created to acknowledged | 127; 495 ms | 159; 716 ms | |
-| *Computing; kernel and tunnel; disk wait; stolen; idle, in % of the cores* | | | |
-| Collectors | 45; 19; 0.4; 5; 31 | | 31% in the process, 13% outside it |
-| Controllers | 29; 15; 1; 14; 41 | | 15% and 7% |
+| *User code; kernel and interrupts; disk wait; stolen; idle, in % of the cores* | | | |
+| Collectors | 50; 14; 0.4; 5; 31 | | 31% in the process, 13% outside it |
+| Controllers | 31; 13; 1; 14; 41 | | 15% and 7% |
 | Sandbox workers | 50; 15; 0; 7; 28 | | 63% busy |
-| *Slot time: process starts; search; proof; minimization* | 21; 69; 8; 1% | 26; 46; 28; 0% | |
+| *Slot time: process starts; search; proof; minimization* | 22; 69; 8; 1% | 26; 46; 28; 0% | |
 | **Why the last were last** | Four bugs waited for a slot until the end, over 250 s. Two ended as anomalies, and two were still running | The fleet starved, and its batches were late | The collectors' event loops judged defects |
-
-**The limit** counts what any proof by replay needs on that hardware. The racing checkouts end and are stored twice (0.1 s). Eight deep slices of about seven processes and two of one start, at the measured 1.3 s
-each, on 32 cores (2.4 s). Each bug then needs five runs of two checkouts: two serial orders, the race, and two repetitions (0.6 s at an unloaded checkout's 64 ms). It leaves out the twins and the harmless classes, which a perfect order would run later.
 
 What it showed:
 
