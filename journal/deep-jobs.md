@@ -52,7 +52,14 @@ The first two rows include the first change below. The third includes running pr
 | A probe's plan, a word's token and a protocol's driver are looked up once, and deliveries search only the publishes | Not measured alone. They were about 30% of the engine's computation |
 | A slot that minimizes admits another job | Not measured. Minimization is a third of a reproduced job's time |
 
-[The manual](../docs/slicing.md#time-to-report) has the result of all changes together.
+[The manual](../docs/slicing.md#time-to-report) has the result of all changes together. Alternating with its replays at depth 40, `0c45539a` took 88, 68 and 70 CPU-s for the oversell, and did not report
+the lost update within 100 s in any of three. At depth 5 the two builds cost the same.
+
+## A fan-out that looked like a spin
+
+A depth-40 lost update had no interleaved run at all. Its caller sent one request to two services from one line, and the test for a spin lock compared the requests but not their addresses. The second call then
+waited until no other actor could move, so every schedule was serial on the key. Without production's overlap, that could have ended as `refuted`. The first guess was that a schedule's counts ignore parallel branches.
+The fix has a unit test, and the original workload was not run again.
 
 ## Rejected
 

@@ -222,6 +222,11 @@ final class RunLog {
   }
 
   private static boolean hasSameTarget(Event attempt, Event command) {
+    if (command.kind() == EventKind.CALL
+        && !attempt.operation().target().equals(command.operation().target())) {
+      // A loop may send one request to each of several services.
+      return false;
+    }
     return attempt.operation().request().equals(command.operation().request())
         || (attempt.accesses().stream().anyMatch(access -> access.type() == AccessType.FAILED_CLAIM)
             && Events.conflict(attempt, command));
