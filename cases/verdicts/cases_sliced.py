@@ -154,3 +154,33 @@ DeepCase("deepdocumentguard", is_duplicate=True, debit=DEBIT, show=WALLET["show"
 DeepCase("deepvalueguard", is_duplicate=True, debit=DEBIT, show=WALLET["show"], create='setValue("price:" + id, 45); ' + WALLET["create"],
          admit='if (getValue("order:" + order) != null) $REFUSE; int price = getInt("price:" + id); sleepMillis(300); setValue("order:" + order, price); $OK;',
          first='callSibling(id, "admit", body); callLeaf(id, "debit", body); $OK;')
+
+# Replies that differ only in a value that the request also has, in a code with digits, or in a message with an id.
+FLAGS = 'Doc.of("order", order, "amount", amount, "user", user, "gift", false, "express", true)'
+NUMBERS = 'Doc.of("order", order, "amount", amount, "user", user, "quantity", 1, "zone", 2)'
+DeepCase("deepechoflag", **STOCK, reserve=ORDERED_RESERVE, claim='return Doc.of("granted", $V.increment(toKey("claims:" + id)) == 1);',
+         first='callLeaf(id, "reserve", body); if (!callSibling(id, "claim", ' + FLAGS + ').is("granted")) $REFUSE; ' + CHARGE + ' $OK;')
+DeepCase("deepechorank", **STOCK, reserve=ORDERED_RESERVE, claim='return Doc.of("rank", $V.increment(toKey("claims:" + id)));',
+         first='callLeaf(id, "reserve", body); if (callSibling(id, "claim", ' + NUMBERS + ').number("rank") > 1) $REFUSE; ' + CHARGE + ' $OK;')
+DeepCase("deepplainrank", **STOCK, reserve=ORDERED_RESERVE, claim='return Doc.of("rank", $V.increment(toKey("claims:" + id)));',
+         first='callLeaf(id, "reserve", body); if (callSibling(id, "claim", Doc.of("order", order, "amount", amount, "user", user)).number("rank") > 1) $REFUSE; ' + CHARGE + ' $OK;')
+
+
+class FlaggedCase(DeepCase):
+    def send_traffic(self, client, first_index=0):
+        post = client.post
+        client.post = lambda path, **body: post(path, **body, gift=False, express=True)
+        return super().send_traffic(client, first_index)
+
+
+FlaggedCase("deeprootflag", **STOCK, reserve=ORDERED_RESERVE, claim='return Doc.of("granted", $V.increment(toKey("claims:" + id)) == 1);',
+            first='callLeaf(id, "reserve", body); return Doc.of("ok", callSibling(id, "claim", body).is("granted"));')
+GRANT = 'return Doc.of("granted", $V.increment(toKey("claims:" + id)) == 1);'
+DeepCase("deeprootcode", **STOCK, reserve=ORDERED_RESERVE, claim=GRANT,
+         first='callLeaf(id, "reserve", body); return Doc.of("code", callSibling(id, "claim", body).is("granted") ? "A0000" : "B1001");')
+DeepCase("deeprootmessage", **STOCK, reserve=ORDERED_RESERVE, claim=GRANT,
+         first='callLeaf(id, "reserve", body); return Doc.of("message", "Item " + id + (callSibling(id, "claim", body).is("granted") ? " is yours" : " is sold out"));')
+DeepCase("deepstoredstatus", **STOCK, reserve=ORDERED_RESERVE, claim=GRANT,
+         first='callLeaf(id, "reserve", body); setValue("status:" + order, callSibling(id, "claim", body).is("granted") ? "confirmed" : "rejected"); $OK;')
+Case("localstoredstatus", **STOCK,
+     first=ORDERED_RESERVE.replace("$OK;", "") + 'setValue("status:" + order, $V.increment(toKey("claims:" + id)) == 1 ? "confirmed" : "rejected"); $OK;')

@@ -9,7 +9,10 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Describes what the response of an HTTP entry tells its caller. */
@@ -18,6 +21,10 @@ public final class ResponseShapes {
   private static final Pattern TRANSPORT_HEADER =
       Pattern.compile("(?i)header\\.(date|content-length)\\[\\d+]");
   private static final Pattern INTEGER = Pattern.compile("-?\\d+");
+  private static final Pattern NUMBER = Pattern.compile("-?\\d+(\\.\\d+)?");
+  private static final Pattern TIME_OR_ID = Pattern.compile("(?=.*\\d)[\\p{XDigit}.:TZ+-]{8,}");
+  private static final Pattern WORD = Pattern.compile("-?[\\p{L}\\d]([\\p{L}\\d.:+-]*[\\p{L}\\d])?");
+  private static final int MIN_ID_LENGTH = 4;
 
   /** A stored value may equal these by chance. */
   private static final Pattern FLAG = Pattern.compile("[01]");
@@ -29,46 +36,93 @@ public final class ResponseShapes {
     return addStatus(parseFieldsAndHeaders(entry), entry);
   }
 
-  /** As {@link #describeResponse}, without numbers, ids and the values of the entry's request. */
+  /** As {@link #describeOwnContent}, without numbers, times and hexadecimal ids. */
   public static Map<String, String> describeShape(Event entry) {
-    Collection<String> ownValues = HttpFields.parseRequest(entry).values();
-    Map<String, String> fields = parseFieldsAndHeaders(entry);
+    Map<String, String> fields = parseOwnContent(entry);
     fields.replaceAll(
         (name, value) ->
-            ownValues.contains(value) || value.chars().anyMatch(Character::isDigit) ? "" : value);
+            removeWords(value, NUMBER.asMatchPredicate().or(TIME_OR_ID.asMatchPredicate())));
     return addStatus(fields, entry);
   }
 
-  /** As {@link #describeResponse}, without its date, its length and the values of its request. */
+  /** As {@link #describeResponse}, without its date, its length and the echoes of its request. */
   static Map<String, String> describeOwnContent(Event entry) {
-    Collection<String> ownValues = HttpFields.parseRequest(entry).values();
-    Map<String, String> fields = parseFieldsAndHeaders(entry);
-    fields.keySet().removeIf(name -> TRANSPORT_HEADER.matcher(name).matches());
-    fields.replaceAll((name, value) -> ownValues.contains(value) ? "" : value);
-    return addStatus(fields, entry);
+    return addStatus(parseOwnContent(entry), entry);
   }
 
   /**
-   * As {@link #describeShape}, but with each number that may be a result code, because none of
-   * {@code actorEvents} reads or stores it.
+   * As {@link #describeShape}, but with each integer that may be a result code, because none of
+   * {@code actorEvents} reads or stores it. Equal descriptions show one decision. Different ones do
+   * not show two.
    */
   public static Map<String, String> describeDecision(Event entry, List<Event> actorEvents) {
     List<ValueSummary> stored =
         InertKeys.streamUses(actorEvents)
             .flatMap(use -> Stream.of(use.access().before(), use.access().after()))
             .toList();
-    Map<String, String> fields = describeShape(entry);
-    describeOwnContent(entry)
+    Predicate<String> isData =
+        word ->
+            INTEGER.matcher(word).matches()
+                ? !FLAG.matcher(word).matches()
+                    && stored.stream().anyMatch(ValueSummary.of(Bytes.ofUtf8(word))::isKnownEqual)
+                : NUMBER.matcher(word).matches() || TIME_OR_ID.matcher(word).matches();
+    Map<String, String> fields = parseOwnContent(entry);
+    fields.replaceAll((name, value) -> removeWords(value, isData));
+    return addStatus(fields, entry);
+  }
+
+  /**
+   * As {@link #describeDecision}, without each value that may be an echo or contain an id.
+   * Different descriptions show two decisions. Equal ones do not show one.
+   */
+  public static Map<String, String> describeCertainDecision(Event entry, List<Event> actorEvents) {
+    Collection<String> ownValues = HttpFields.parseRequest(entry).values();
+    Map<String, String> fields = describeDecision(entry, actorEvents);
+    parseFieldsAndHeaders(entry)
         .forEach(
             (name, value) -> {
-              if (FLAG.matcher(value).matches()
-                  || (INTEGER.matcher(value).matches()
-                      && stored.stream()
-                          .noneMatch(ValueSummary.of(Bytes.ofUtf8(value))::isKnownEqual))) {
-                fields.put(name, value);
+              if (ownValues.contains(value)
+                  || (hasDigit(value) && !INTEGER.matcher(value).matches())) {
+                fields.replace(name, "");
               }
             });
     return fields;
+  }
+
+  /**
+   * A flag, a small number or a word may equal a request's value by chance, so it is an echo only
+   * under the same field name.
+   */
+  private static Map<String, String> parseOwnContent(Event entry) {
+    Map<String, String> request = HttpFields.parseRequest(entry);
+    Set<Map.Entry<String, String>> namedValues =
+        request.entrySet().stream()
+            .map(field -> Map.entry(getSimpleName(field.getKey()), field.getValue()))
+            .collect(Collectors.toSet());
+    Set<String> ids =
+        request.values().stream()
+            .filter(value -> value.length() >= MIN_ID_LENGTH && hasDigit(value))
+            .collect(Collectors.toSet());
+    Map<String, String> fields = parseFieldsAndHeaders(entry);
+    fields.keySet().removeIf(TRANSPORT_HEADER.asMatchPredicate());
+    fields.replaceAll(
+        (name, value) ->
+            ids.contains(value) || namedValues.contains(Map.entry(getSimpleName(name), value))
+                ? ""
+                : removeWords(value, ids::contains));
+    return fields;
+  }
+
+  private static String getSimpleName(String fieldName) {
+    return fieldName.substring(fieldName.lastIndexOf('.') + 1);
+  }
+
+  private static boolean hasDigit(String value) {
+    return value.chars().anyMatch(Character::isDigit);
+  }
+
+  private static String removeWords(String value, Predicate<String> filter) {
+    return WORD.matcher(value).replaceAll(word -> filter.test(word.group()) ? "" : "$0");
   }
 
   /** A caller may branch on a header alone, as on {@code Idempotent-Replayed}. */

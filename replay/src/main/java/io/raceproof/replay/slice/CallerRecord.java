@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -87,8 +88,8 @@ record CallerRecord(CallerCut cut) {
     }
     boolean callersAgree =
         isSymmetric()
-            && (haveEqualDecisions(plan.actors().roots()::get)
-                || !haveEqualDecisions(cut::getEntry));
+            && (haveEqualDecisions(plan.actors().roots()::get, ResponseShapes::describeDecision)
+                || !haveEqualDecisions(cut::getEntry, ResponseShapes::describeCertainDecision));
     return plan.liveSet().listOrderDependentCommands().stream()
         .filter(omitted::contains)
         .anyMatch(
@@ -100,12 +101,12 @@ record CallerRecord(CallerCut cut) {
                         .isEmpty());
   }
 
-  private boolean haveEqualDecisions(IntFunction<Event> entriesByActor) {
+  private boolean haveEqualDecisions(IntFunction<Event> entriesByActor, BiFunction<Event, List<Event>, Map<String, String>> describer) {
     return cut.plan().listActors().stream()
             .filter(actor -> Events.isHttpExchange(entriesByActor.apply(actor)))
             .map(
                 actor ->
-                    ResponseShapes.describeDecision(
+                    describer.apply(
                         entriesByActor.apply(actor), cut.plan().eventsByActor().get(actor)))
             .distinct()
             .count()

@@ -7,10 +7,13 @@ import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.http.HttpBody;
 import io.raceproof.protocol.http.HttpHeader;
+import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.protocol.http.RecordedResponse;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ResponseShapesTest {
   @Test
@@ -38,6 +41,54 @@ class ResponseShapesTest {
     assertThat(ResponseShapes.describeResponse(first))
         .isNotEqualTo(ResponseShapes.describeResponse(second));
     assertThat(ResponseShapes.describeShape(first)).isEqualTo(ResponseShapes.describeShape(second));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "{'gift':false,'express':true} | {'ok':true}                    | {'ok':false}",
+        "{'quantity':1,'zone':2}       | {'rank':1}                     | {'rank':2}",
+        "{'from':'open','to':'closed'} | {'state':'open'}               | {'state':'closed'}",
+        "{}                            | {'code':'A0000'}               | {'code':'B1001'}",
+        "{}                            | {'code':'result 1000'}         | {'code':'result 4001'}",
+        "{'id':'e7100'}                | {'text':'Item e7100 is yours'} | {'text':'Item e7100 is sold'}"
+      })
+  void differenceThatIsNoEchoIsAnotherDecision(String request, String first, String second) {
+    assertThat(ResponseShapes.describeDecision(createExchange(request, first), List.of()))
+        .isNotEqualTo(ResponseShapes.describeDecision(createExchange(request, second), List.of()));
+  }
+
+  @Test
+  void echoesTimesAndIdsAreNoDecision() {
+    Event first =
+        createExchange(
+            "{'order':'e7100','user':'ann'}",
+            "{'text':'Sent e7100.','user':'ann','at':'2027-01-10T08:00:01Z','id':'9f3c-77ab'}");
+    Event second =
+        createExchange(
+            "{'order':'k2205','user':'bob'}",
+            "{'text':'Sent k2205.','user':'bob','at':'2027-01-10T08:00:02Z','id':'10de-a4c1'}");
+
+    assertThat(ResponseShapes.describeDecision(first, List.of()))
+        .isEqualTo(ResponseShapes.describeDecision(second, List.of()));
+    assertThat(ResponseShapes.describeShape(first)).isEqualTo(ResponseShapes.describeShape(second));
+  }
+
+  private static Event createExchange(String requestJson, String responseJson) {
+    Event entry = new TraceBuilder(1, 0, 10).build().events().get(0);
+    Operation operation = entry.operation();
+    return entry.withOperation(
+        new Operation(
+            operation.protocol(),
+            operation.target(),
+            new RecordedRequest("POST", "/orders", List.of(), createBody(requestJson)).encode(),
+            new RecordedResponse(200, List.of(), createBody(responseJson)).encode(),
+            operation.completion()));
+  }
+
+  private static HttpBody createBody(String singleQuotedJson) {
+    return HttpBody.of(Bytes.ofUtf8(singleQuotedJson.replace('\'', '"')));
   }
 
   private static Event createEntry(String headerName, String... values) {
