@@ -39,6 +39,9 @@ final class ConstraintMonitor {
   private static final long TRAILING_DELAY_MILLIS = 1250;
   private static final int CHECK_BURST_COUNT = 10;
 
+  /** A write's own check starts within 1 s, and is awaited for 1 s. */
+  private static final long MAX_EVENT_DELAY_MILLIS = 3000;
+
   private static final Map<Schema, ConstraintMonitor> MONITORS = new ConcurrentHashMap<>();
 
   private final Schema schema;
@@ -187,14 +190,18 @@ final class ConstraintMonitor {
   /**
    * Waits briefly for the check that a write started. A service's thread, which builds events while
    * the emitter is backlogged, does not wait.
+   *
+   * @param commandMillis when the command was issued, by {@link CatalogReader#readClockMillis}. It
+   *     limits the wait, because the waits for the checks of later writes would add up
    */
-  SchemaConstraints awaitConstraints() {
+  SchemaConstraints awaitConstraints(long commandMillis) {
     if (!Emitter.isEmitterThread()) {
       return constraints;
     }
     try {
+      long deadlineMillis = Math.min(checkDeadlineMillis, commandMillis + MAX_EVENT_DELAY_MILLIS);
       awaitedCheck.get(
-          checkDeadlineMillis - CatalogReader.readClockMillis(), TimeUnit.MILLISECONDS);
+          deadlineMillis - CatalogReader.readClockMillis(), TimeUnit.MILLISECONDS);
     } catch (ExecutionException | TimeoutException e) {
       // The previous read stands.
     } catch (InterruptedException e) {
@@ -221,12 +228,15 @@ final class ConstraintMonitor {
   }
 
   /** As {@link #awaitConstraints}, for the names of a schema that may have no monitor. */
-  static SchemaNames awaitNames(SqlIdentity identity, String schemaName) {
+  static SchemaNames awaitNames(SqlIdentity identity, String schemaName, long commandMillis) {
     ConstraintMonitor monitor = MONITORS.get(new Schema(identity, schemaName));
     if (monitor == null) {
       return SchemaNames.UNKNOWN;
     }
-    var unused = monitor.awaitConstraints();
+    // Redaction needs the names, so an old command also waits for the first read.
+    var unused =
+        monitor.awaitConstraints(
+            monitor.names.equals(SchemaNames.UNKNOWN) ? CatalogReader.readClockMillis() : commandMillis);
     return monitor.names;
   }
 

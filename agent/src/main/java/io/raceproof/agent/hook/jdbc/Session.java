@@ -322,16 +322,17 @@ final class Session {
   private WrittenTables createTables(Map<String, ConstraintMonitor> monitors) {
     SqlIdentity database = identity;
     String defaultSchema = server.schema();
+    long nowMillis = CatalogReader.readClockMillis();
     return new WrittenTables(
         monitors,
-        schema -> ConstraintMonitor.awaitNames(database, schema.isEmpty() ? defaultSchema : schema),
+        schema -> ConstraintMonitor.awaitNames(database, schema.isEmpty() ? defaultSchema : schema, nowMillis),
         // PostgreSQL's links cover all schemas.
         schema ->
             ConstraintMonitor.getLinks(
                 database,
                 schema.isEmpty() || database.dialect() == SqlDialect.POSTGRESQL
                     ? defaultSchema
-                    : schema));
+                    : schema), nowMillis);
   }
 
   private SqlCommand createCommand(Kind kind) {

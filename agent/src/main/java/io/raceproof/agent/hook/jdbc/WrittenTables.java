@@ -16,11 +16,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param catalog returns the names of a schema, or of the default one for an empty string
  * @param links returns the links of a schema in the same way
+ * @param commandMillis when the command was issued, by {@link CatalogReader#readClockMillis}
  */
 record WrittenTables(
     Map<String, ConstraintMonitor> monitorsByTable,
     Function<String, SchemaNames> catalog,
-    Function<String, TableLinks> links) {
+    Function<String, TableLinks> links,
+    long commandMillis) {
 
   /** Gives an INSERT without a column list the names of its table's identifiers. */
   Execution nameInsertedColumns(Execution execution) {
@@ -39,7 +41,7 @@ record WrittenTables(
     String schemaId = "";
     Map<String, List<String>> byTable = new HashMap<>();
     for (Map.Entry<String, ConstraintMonitor> table : monitorsByTable.entrySet()) {
-      SchemaConstraints schema = table.getValue().awaitConstraints();
+      SchemaConstraints schema = table.getValue().awaitConstraints(commandMillis);
       digest = schema.digest();
       Instant deferredRead = table.getValue().findDeferredRead();
       if (deferredRead != null && (nextRead == null || deferredRead.isAfter(nextRead))) {
