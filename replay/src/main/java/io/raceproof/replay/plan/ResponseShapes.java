@@ -23,7 +23,8 @@ public final class ResponseShapes {
   private static final Pattern INTEGER = Pattern.compile("-?\\d+");
   private static final Pattern NUMBER = Pattern.compile("-?\\d+(\\.\\d+)?");
   private static final Pattern TIME_OR_ID = Pattern.compile("(?=.*\\d)[\\p{XDigit}.:TZ+-]{8,}");
-  private static final Pattern WORD = Pattern.compile("-?[\\p{L}\\d]([\\p{L}\\d.:+-]*[\\p{L}\\d])?");
+  private static final Pattern WORD =
+      Pattern.compile("-?[\\p{L}\\d]([\\p{L}\\d.:+-]*[\\p{L}\\d])?");
   private static final int MIN_ID_LENGTH = 4;
 
   /** A stored value may equal these by chance. */

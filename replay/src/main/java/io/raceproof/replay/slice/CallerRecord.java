@@ -101,7 +101,9 @@ record CallerRecord(CallerCut cut) {
                         .isEmpty());
   }
 
-  private boolean haveEqualDecisions(IntFunction<Event> entriesByActor, BiFunction<Event, List<Event>, Map<String, String>> describer) {
+  private boolean haveEqualDecisions(
+      IntFunction<Event> entriesByActor,
+      BiFunction<Event, List<Event>, Map<String, String>> describer) {
     return cut.plan().listActors().stream()
             .filter(actor -> Events.isHttpExchange(entriesByActor.apply(actor)))
             .map(

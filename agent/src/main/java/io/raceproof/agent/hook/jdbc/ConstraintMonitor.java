@@ -200,8 +200,7 @@ final class ConstraintMonitor {
     }
     try {
       long deadlineMillis = Math.min(checkDeadlineMillis, commandMillis + MAX_EVENT_DELAY_MILLIS);
-      awaitedCheck.get(
-          deadlineMillis - CatalogReader.readClockMillis(), TimeUnit.MILLISECONDS);
+      awaitedCheck.get(deadlineMillis - CatalogReader.readClockMillis(), TimeUnit.MILLISECONDS);
     } catch (ExecutionException | TimeoutException e) {
       // The previous read stands.
     } catch (InterruptedException e) {
@@ -236,7 +235,9 @@ final class ConstraintMonitor {
     // Redaction needs the names, so an old command also waits for the first read.
     var unused =
         monitor.awaitConstraints(
-            monitor.names.equals(SchemaNames.UNKNOWN) ? CatalogReader.readClockMillis() : commandMillis);
+            monitor.names.equals(SchemaNames.UNKNOWN)
+                ? CatalogReader.readClockMillis()
+                : commandMillis);
     return monitor.names;
   }
 

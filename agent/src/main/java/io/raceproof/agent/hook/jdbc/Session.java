@@ -325,14 +325,17 @@ final class Session {
     long nowMillis = CatalogReader.readClockMillis();
     return new WrittenTables(
         monitors,
-        schema -> ConstraintMonitor.awaitNames(database, schema.isEmpty() ? defaultSchema : schema, nowMillis),
+        schema ->
+            ConstraintMonitor.awaitNames(
+                database, schema.isEmpty() ? defaultSchema : schema, nowMillis),
         // PostgreSQL's links cover all schemas.
         schema ->
             ConstraintMonitor.getLinks(
                 database,
                 schema.isEmpty() || database.dialect() == SqlDialect.POSTGRESQL
                     ? defaultSchema
-                    : schema), nowMillis);
+                    : schema),
+        nowMillis);
   }
 
   private SqlCommand createCommand(Kind kind) {
