@@ -138,6 +138,7 @@ Each entry records one design decision or measurement: the problem, the options 
 - [Checking the promises on real processes](fault-testing.md)
 - [Recorded requests under faults, at 06eb342d](recorded-requests.md)
 - [An independent check of the agent](agent-independent-check.md)
+- [What is promised, and what the fault test checks](promise-list.md)
 - [Independent check of the changes since 3e4ec1ee](independent-checks.md)
 - [Review of changed tests](test-review.md)
 - [One pool for all tests](test-pool.md)
