@@ -1,6 +1,6 @@
 # What is promised, and what the fault test checks
 
-A model that had written none of the product compiled this list from the brief and the manual. It starts from a list of about 160 promises at `79ac6e69`, grouped here by subject, and adds the later ones.
+A model that had written none of the product compiled this list from the brief and the manual. It starts from a list of 142 promises at `79ac6e69`, grouped here by subject, and adds the later ones.
 "Before" is the fault test at `0c45539a`. [Independent checks](independent-checks.md#deep-checkouts-decisions-and-old-data) has the results. A promise that the fault test does not check may have other tests, which this list does not judge.
 
 ## The brief
