@@ -131,3 +131,64 @@ These remain, and are in [the limits](../docs/limits.md). Each was measured once
 | A data directory of `3e4ec1ee` with three reports and a refutation | All fields equal, and no repeated post. Two bundles of that release and a new export reproduced |
 
 Not tested: races across reactive services, Spring Cloud Gateway, Undertow, Spring Data MongoDB, a failover of the replica set, and whether a trace has another request's work where no verdict shows it.
+
+## Deep checkouts, decisions and old data
+
+A fourth tester, also a model that had written none of the product, [listed the promises](promise-list.md) and extended the fault test with `--depth`, `--decisions` and `--scenario zone_outages`.
+Without those options, the workload, limits and random draws are as before. Every run below had 9 cores of a 32-core virtual machine, which other work shared unless stated, and ran once.
+
+### Design
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Where do the checkouts come from? | One small service that runs as 15 to 40 processes behind the recording proxy | The fleet: it has its own cluster and audit, and its races have no key of their own by which to follow their batches |
+| How does the checker know that a trace arrived whole? | Each service increments a counter, which counts as an access of the conflict. All rules on late and missing accesses then apply unchanged | A second index of trace ids |
+| How is a decision checked? | Each outcome is a register with one sequential writer and unique values, so a stale read is found without a search | Comparing only the final state, which misses a deposed leader's answers |
+
+The first version gave every service a session, cache or log. Each race has an endpoint of its own, so that made 160 harmless signatures in 100 s, and two slots left 659 probes pending (load average 78 to 315, 120 s of settling).
+Both deep bundles also differed from the events sent, because minimization had replaced the words that the service stored. The workload was then changed: three services have such a key, their values are numbers, and a worker has four slots.
+The rules stayed, and nothing was changed after that run.
+
+### Can the new checks fail?
+
+`PromiseCheckerTest` breaks each new rule in a history. A build with five mutations also ran on real processes:
+
+| Mutation | Violations |
+|---|---|
+| One decision in ten is acknowledged and not stored, and the reader's token may decide | 84 of `decisions_persist`, 15 of `decisions_need_the_admin_token` |
+| `acceptable` is ignored, and some undecided anomalies count as bugs | 91 of `anomalies_follow_decisions`, 7 of `only_proven_races_are_reported`, 6 of `only_reports_are_posted` |
+| The webhook omits some reports | 5 of `reports_are_posted` |
+| A candidate forgets its missing evidence, while a sibling of the racing services is disconnected | All 8 incomplete checkout conflicts got a verdict |
+
+A first run of the last mutation disconnected an emitter outside the checkout, and so showed nothing about checkouts.
+
+### Two earlier failures
+
+Their logs no longer exist. Both were repeated at `0c45539a`, while the load average rose from 7 to 95.
+
+| Run | Earlier | Repeated |
+|---|---|---|
+| `--scenario slow_zone --seconds 60 --collectors 6 --seed 2` | 9 violations at a load of 120 to 165 | None. All 20 races were reported, the slowest after 20 s |
+| `--seconds 240 --overlap 3 --seed 901` | 6 violations at about 90 | None, with 18 faults and the same last one. The slowest report took 42 s |
+
+A pass does not explain a failure. The saturated `zone_outages` run below had the same symptoms, and its logs show why: a restarted JVM took 55 s to listen, and rebuilds took 60 to 102 s.
+That the two earlier runs failed for this reason is an inference.
+
+### Before the last changes
+
+| Commit | Run | Load average | Result |
+|---|---|---|---|
+| Shortly before `347b3757` | `zone_outages`, depth 15, decisions | 110 to 247 | **369 violations.** 331 batches had one copy 40 s after a zone lost its disks, its nodes were not ready in two minutes, and 37 results took up to 452 s. No batch or decision was lost, and no report was false |
+| `347b3757` | Seed 11, 6 random faults, depth 15, decisions | 41 to 91 | No violation. 8 of 8 deep races were reported, the slowest after 32 s |
+| `347b3757` | `upgrade` from `3e4ec1ee`, depth 15, decisions | 22 to 126 | No violation. 7 of 7, the slowest after 259 s |
+| `7989c776` | Seed 21, 8 random faults, depth 40, decisions | 18 to 131 | **92 violations.** None of 15 timely deep races was reported. The other 77 were probes and anomalies that were late or still pending |
+| `7989c776` | Depth 40 without a node fault | 93 to 134 | **1 violation:** the only deep race was `inconclusive` |
+| `59ab3035`, before its rebase | The same, with the fix below | 77 to 149 | No violation. It was reported after 42 s |
+| `7989c776` | `controllers`, seed 708, decisions | 24 to 184 | Stopped during its last procedure to free the machine, without a result |
+
+| Fault of the product | Cause | State |
+|---|---|---|
+| At depth 40, every lost update ended `inconclusive` | A service called two callees from one line with equal requests. The sandbox took the second call for a spin on the first, and no schedule switched between the read and the write. The tester's guess, a miscount of parallel steps, was wrong | Fixed in `59ab3035` |
+| After a stop of 6 to 14 minutes without running emitters, 31, 46 and 24 findings of the three old data directories were `incomplete` | The seals jumped to the present, and the windows were evicted before the rebuilt shards had offered their witnesses | Fixed in `339e2e0c` |
+| A correct checkout that spins on `SETNX` ended `inconclusive`, "A run did not end within 2000 steps", for the first pair of two runs | Unknown. Later pairs were refuted | Open |
+| While any emitter was late, harmless replays of a checkout were `inconclusive` | Its `LPUSH` to a capped log counts as a message that the late emitter may have consumed | Open |
