@@ -73,3 +73,25 @@ They now have their own, and come second.
 
 The floor remains. No deep candidate was queued less than 6 s after its conflict, against 2 s for a hot row. The likely cause is the audit log's `RPUSH`, which may be a message, so its delivery is awaited for 5 s.
 Not waiting was rejected: a consumer's compensation would be missing from the replay, which could make a false report. Each round of that wait fetches the traces again, about nine times in all, and now three or four times for a sampled class.
+
+## Live runs
+
+One build ran with and without all of the changes above, once each, on the fleet's 400 services with `--depth 15-40` and eight racing key patterns. The hosts shed part of the load, so the runs differ in their traffic. Times are from a pattern's first anomaly.
+
+| Machine | Changes | Events | Assembled | Deferred | CPU of the collectors and controllers per event | Seconds to a lease |
+|---|---|---|---|---|---|---|
+| 32 idle cores, 8 slots | Off | 1.9 million | 1,270 | 0 | 248 µs | 6 to 8 for six, 26, and one never |
+| | On | 2.4 million | 1,161 | 0 | 181 µs | 6 to 11 for all eight |
+| 9 busy cores, 2 slots | Off | 298,000 | 1,914 | 0 | 1,508 µs | 7 for one, and seven never |
+| | On | 317,000 | 1,474 | 687 | 1,233 µs | 7 and 10, and six never |
+
+The CPU includes start-up and compilation, and the first pair's totals were 466 and 436 s, so it shows no steady cost per event. That pair's queue stayed too short for sampling. With two slots, two anomalies held both.
+
+Recall did not fall on corpus sets 1 and 6: 30 and 44 bugs reproduced, 20 and 10 confirmed, and no false report. `bin/bench hot-key --keys hot --seed 21` missed none of its 21 harms.
+
+With stand-in slots that allow 109 verdicts/s, on a machine at load 110, 20,000 new signatures got 94 per second, and 60,000 findings with 13,000 jobs got 106. One planted race among those signatures, which all show an anomaly too, waited 212 s.
+`bin/bench queue` printed its results, but had not exited at its limit of 220 s. The cause is not known.
+
+**The burst of 136 shallow bugs got worse, and the cause is not known.** Commit `c5c4e4e7` had reproduced 122 to 124 with three seeds and a timeout of 130 s, 85 or 86 as reports and 23 to 33 within 60 s, and left about 3,900 replays.
+One run of `ba7991ae` with a new seed and 150 s reproduced 114, 76 as reports, and left 2,643. Its host delayed it by 9% of its CPU time, and replay had changed too.
+The new preemption is a suspect: in a burst it discards warm processes, and delays the bugs that show no anomaly. The next experiment is that command with and without `AnomalyPreemption`.
