@@ -301,3 +301,29 @@ The other changes add tests or follow a changed signature. Every new test has an
 No new rule in the oracle, the checker or the replay's plans names an application, a key or an endpoint. Three are narrow, and each came from one kind of flow:
 a list or an expiring key is no record (`ExactCount`), an increment by one is exempt in a slice because the fleet's handlers count their requests (`FeedingCounters`),
 and only `PUT` and `PATCH` replace a resource (`ReversedReplacements`). The manual states all three.
+
+## Changes from 0c45539a to END_COMMIT
+
+| Test | Verdict |
+|---|---|
+| `SlicedCheckoutIT.faultyGateway*` | **Looser for the oversell, with a product reason:** it was `confirmed` and must now be an anomaly, because only the faulty gateway could show that it passes a refusal on. A new lost update keeps a report below a faulty caller under test, and `containsOnly` replaces `contains`. The class's other tests are stricter |
+| `FeedingCountersTest` | Stricter. A computed copy moved from "unused" to "coupled". Two new inputs, a loaded value and one from the request, keep the other side tested |
+| `ReversedReplacementTest` | Reversed with its product: a `POST` of the replaced value was `Harmless`, and is `Undecided` in two of six schedules. An event with the new price now costs an `inconclusive` too. The remaining harmless input copies no stored value |
+| `AssumedAbsencesTest`, `entityvalue` | Reversed with [its product](bugs/kill-switch.md): the fix had to become `fixed`, and must now stay open. `globalvalue` keeps the earlier expectation. A correct fix with a switch for each entity is no longer accepted |
+| The fleet's deep checkouts (6dcee7ef) | **Looser: the workload changed, and the product did not.** The reason is sound, because the checkout charged twice if both cancellations were accepted, so the label "correct" was wrong. But six twins and all accepted races no longer pass a refusal up a deep checkout, and the earlier shape was not kept as a bug. Deep runs before and after it are not comparable |
+| `ReportPreviewTest` | Reversed with its product: a preview whose job ends `inconclusive` stays a report and is rerun. A refuted one still closes, and the test requires that no value is shown or posted |
+| `BacklogTest`, `MembershipChangeTest`, `SimulationTest` | As strict or stricter. The seeds, history counts, durations and bounds remain, and 25 histories with delayed judging are new |
+| The fault test | As strict for the accounts: the checks moved to `ReportCheck` unchanged, and no limit, timing or seed changed. Only the new view keys may end as an anomaly or be withdrawn |
+| Start-up timeouts of `cases/` | Longer, without a product reason: 120 to 180 s in `alarms` and `connectors`, where the harnesses now share one function, and 30 to 90 s for PostgreSQL in `guards`, which now includes `initdb`. They wait for the test's own servers and services, and bound no report |
+| MariaDB without a flush at commit | As strict. It changes only what survives a crash of the server, and a search found no test that kills or restarts one. The fleet, the sandbox and three harnesses already had it |
+| `FleetAuditIT`, `JobOrderTest`, `SealAggregatorTest`, `RequestPairs`, the other system tests | As strict: they follow a file name, a signature or the store script |
+
+`bin/test`'s pool was checked in three ways:
+
+- **No test is dropped.** The logs of a full run at 3cef4546 have a result for each annotated test method in `src/test/java`, about 1,900, except `JobPoolTest`'s own fixtures. None ran in two JVMs.
+- **Failures fail it.** In a one-module project, it exited 1 for each of: either linter's exit status, a failed unit, integration or nested test, `System.exit(0)`, an error in `@AfterAll` or a static initializer, and an `OutOfMemoryError`. It exited 0 without them.
+- **The linters see faults.** With `bin/lint-modules`' options, Maven rejected an unformatted file and a `null` result.
+
+No new rule names an application, a key or an endpoint. `Retry-After` follows HTTP, and the request counter's exemption in `FeedingCounters` is narrower than it was.
+Two rules fit the cases that they came from more than the general problem: a handler is a cache, and no duplicate check, if it returns the stored value (`OrderDependence.mayBeGuard`), and
+`ResponseShapes` [guessed which parts of a reply decide](review-of-sampling-and-stubs.md).
