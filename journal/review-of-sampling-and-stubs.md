@@ -11,13 +11,13 @@ In each flow, two requests take the last unit, and an `INCR` then admits one of 
 |---|---|---|---|
 | `deepplainrank`, the control | The sibling's rank, 1 or 2 | Anomaly | |
 | `deepechorank` | The same, and its request has `quantity: 1, zone: 2` | **Report** | |
-| `deepechoflag` | The sibling's `granted`, and its request has `gift: false, express: true` | **Report** | RETEST_ECHO |
-| `deeprootflag` | The client's `ok`, and its request has those two flags | **Report** | RETEST_ROOT |
+| `deepechoflag` | The sibling's `granted`, and its request has `gift: false, express: true` | **Report** | Anomaly |
+| `deeprootflag` | The client's `ok`, and its request has those two flags | **Report** | Anomaly |
 | `deeprootcode` | The client's code, `A0000` or `B1001` | **Report** | |
 | `deeprootmessage` | The client's message, which contains an id | **Report** | |
 | `deepstoredstatus`, `localstoredstatus` | Only the status that one line stores, `confirmed` or `rejected` | **Report** | Not changed |
 
-The first five came from reading what `ResponseShapes` blanks, and then asking which two different replies that makes equal. The last two need no slice: "no request reacts" compares code sites, and not the values that they write.
+An empty cell was not rerun in this review. The first five reports came from reading what `ResponseShapes` blanks, and then asking which two different replies that makes equal. The last two need no slice: "no request reacts" compares code sites, and not the values that they write.
 They are [open](../docs/limits.md#correct-code-can-be-reported). By reading, the fix still takes two codes of eight or more hexadecimal characters, such as `A0000001`, or two decimals for one decision.
 
 - **Wrong guess:** The first try used three services, where the sibling ran anyway, and gave only anomalies or `inconclusive`. The fault needs a deep checkout.
@@ -47,4 +47,11 @@ These ran in three small services with Jedis, started with `raceproof run`.
 
 ## A fresh clone
 
-FRESH
+At 9ff9a0bb, built outside and run inside a private network namespace, with Redis and bubblewrap already installed:
+
+| Commands | Result |
+|---|---|
+| `bin/raceproof demo` | Exit 0 after 83 s, with three of three bugs and no false report |
+| The README's block for one's own service, with the quickstart's jar | A report. `show`, `decide` and `export` exit 0, and `replay` 1 |
+| The whole quickstart | A `low` report and the web UI. `replay` exits 1, and 0 after the patch |
+| The demo from `bin/package`'s archive, unpacked elsewhere | Exit 0 after 92 s, with three of three bugs and no false report |

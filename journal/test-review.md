@@ -302,7 +302,7 @@ No new rule in the oracle, the checker or the replay's plans names an applicatio
 a list or an expiring key is no record (`ExactCount`), an increment by one is exempt in a slice because the fleet's handlers count their requests (`FeedingCounters`),
 and only `PUT` and `PATCH` replace a resource (`ReversedReplacements`). The manual states all three.
 
-## Changes from 0c45539a to END_COMMIT
+## Changes from 0c45539a to 9ff9a0bb
 
 | Test | Verdict |
 |---|---|
@@ -316,7 +316,7 @@ and only `PUT` and `PATCH` replace a resource (`ReversedReplacements`). The manu
 | The fault test | As strict for the accounts: the checks moved to `ReportCheck` unchanged, and no limit, timing or seed changed. Only the new view keys may end as an anomaly or be withdrawn |
 | Start-up timeouts of `cases/` | Longer, without a product reason: 120 to 180 s in `alarms` and `connectors`, where the harnesses now share one function, and 30 to 90 s for PostgreSQL in `guards`, which now includes `initdb`. They wait for the test's own servers and services, and bound no report |
 | MariaDB without a flush at commit | As strict. It changes only what survives a crash of the server, and a search found no test that kills or restarts one. The fleet, the sandbox and three harnesses already had it |
-| `FleetAuditIT`, `JobOrderTest`, `SealAggregatorTest`, `RequestPairs`, the other system tests | As strict: they follow a file name, a signature or the store script |
+| `TimelineTest`, `FleetAuditIT`, `JobOrderTest`, `SealAggregatorTest`, `RequestPairs`, the other system tests | As strict: they follow a log line, a file name, a signature or the store script |
 
 `bin/test`'s pool was checked in three ways:
 
