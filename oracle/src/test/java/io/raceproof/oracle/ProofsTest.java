@@ -93,6 +93,21 @@ class ProofsTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"rejected, ANOMALY", "confirmed, PROVEN"})
+  void doesNotProveAnOversellWhoseLoserStoresAnotherConstant(
+      String loserStatus, Judgments.State expected) {
+    ModelScenario scenario =
+        ModelScenario.createTwin("a stored status")
+            .withValue("stock:s1", 1)
+            .withRequests(
+                "/buy?sku=s1&user=",
+                USERS,
+                (client, user) -> StatusScenarios.buyUnit(client, user, loserStatus));
+
+    assertThat(Judgments.getState(scenario.judgeAllInterleavings(false))).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void provesAnInvariantOnlyIfItFailsAfterDueJobs(boolean restores) {
     Declarations declarations =
@@ -425,5 +440,17 @@ class ProofsTest {
                 });
     assertThat(Judgments.getState(scenario.judgeAllInterleavings(true)))
         .isEqualTo(Judgments.State.CLEARED);
+  }
+
+  /** {@link ModelClient} takes code sites only from classes with this suffix. */
+  private static final class StatusScenarios {
+    static String buyUnit(ModelClient client, String user, String loserStatus) {
+      if (client.getNumber("stock:s1") < 1) {
+        return "sold out";
+      }
+      long remaining = client.increment("stock:s1", -1);
+      client.set("status:" + user, remaining < 0 ? loserStatus : "confirmed");
+      return "received";
+    }
   }
 }

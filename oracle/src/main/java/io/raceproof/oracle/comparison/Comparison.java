@@ -514,7 +514,8 @@ public final class Comparison {
                     event.kind() == EventKind.CALL
                         || !event.accesses().isEmpty()
                         || !event.messages().isEmpty())
-            .anyMatch(event -> !serialSites.contains(event.site().frames()));
+            .anyMatch(event -> !serialSites.contains(event.site().frames()))
+        || StoredConstants.hasOtherConstant(suspect.getRun(), streamSerialRuns().map(Observation::getRun));
   }
 
   /**
