@@ -515,7 +515,8 @@ public final class Comparison {
                         || !event.accesses().isEmpty()
                         || !event.messages().isEmpty())
             .anyMatch(event -> !serialSites.contains(event.site().frames()))
-        || StoredConstants.hasOtherConstant(suspect.getRun(), streamSerialRuns().map(Observation::getRun));
+        || StoredConstants.hasOtherConstant(
+            suspect.getRun(), streamSerialRuns().map(Observation::getRun));
   }
 
   /**
