@@ -121,3 +121,24 @@ In the steady state, shards take 26% of the CPU, the shuffle 6%, the log's threa
 11%. Most of the rest is per batch: wake-ups, socket calls and replication. A separate connection for clock probes would allow the polling above.
 
 Five collectors at 5 million events/s on one machine sustained 3.9 million. The cause was not examined; they wrote 360 MB/s to one disk.
+
+## Against release `3e4ec1ee`
+
+Ingestion had once [lost half of its speed](shard-layout.md#problem) unnoticed, so it was measured again after the shards' advances were sliced.
+The command was `bin/bench ingest --emitters 500 --seconds 15 --no-kafka --warm-up-seconds 138`, with seed 1, on a 32-core AMD EPYC virtual machine.
+The commits alternated, each with its own benchmark code, and a [fleet run](fleet.md#time-to-report-against-release-3e4ec1ee) followed each run.
+
+| Measure | `3e4ec1ee` | `9ff9a0bb` |
+|---|---|---|
+| Thousand events per CPU-second | 697, 537, 508 | 1,048, 881, 827 |
+| 99th percentile of acknowledgements, ms | 323, 458, 505 | 134, 148, 150 |
+| Longest time from a planted conflict to its lease, s | 2.6, 2.8, 2.6 | 2.1, 2.2, 2.1 |
+| Refused batches, warm-up included | 8,718, 1,166, 1,942 | 721, 554, 1,355 |
+| Stored bytes per event | 45.8 | 43.0 |
+| Seconds that the virtual CPUs waited for the host, fleet run included | 12, 3, 760 | 23, 1,406, 293 |
+
+The ratio of the medians is 1.64, and the ranges do not overlap. Every run analyzed all 153,011,748 acknowledged events and found all 15 planted conflicts.
+The host was contended in the last three runs. Kafka was not run.
+
+An earlier comparison gave 925, 910 and 931 thousand for `0c45539a`, against 520, 614 and 627 for the release. Those figures lie inside the range of `9ff9a0bb`,
+so these runs show neither a gain nor a loss since then. The two commits were not run alternately.

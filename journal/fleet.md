@@ -68,3 +68,27 @@ machine was busy, and the pairs ran side by side, not alternately.
 C2 was expected to help clearly. It gained about 6% after 90 s, and cost more while it was compiling, so it stays off.
 Of about 75 profile samples, 56 were in the JDK's HTTP client, 5 in its server and 6 in JSON. At this cost, 30,000 checkouts
 per second need about 940 cores before the agent. The next thing to try is another HTTP client for checkouts.
+
+## Time to report against release `3e4ec1ee`
+
+`bin/fleet verify --services 40 --seconds 20 --seed 77 --timeout 50 --json` ran alternately on a 32-core AMD EPYC virtual machine, each commit with its own fleet: 34 bugs and 72 correct flows, without `--depth`.
+An [ingestion run](collector-performance.md#against-release-3e4ec1ee) preceded each run. Times are from a bug's first harm to its first report, over the reported bugs only.
+
+| Commit | Run | Reproduced | Reported | False reports | Upper median, s | Slowest, s | Reported within 30 s | Replays left | Wait for the host's CPUs, s |
+|---|---|---|---|---|---|---|---|---|---|
+| `3e4ec1ee` | 1 | 34 | 34 | 0 | 28.6 | 63.7 | 20 | 315 | 12 |
+| `9ff9a0bb` | 1 | 34 | 26 | 0 | 30.5 | 68.8 | 13 | 488 | 23 |
+| `3e4ec1ee` | 2 | 34 | 34 | 0 | 28.5 | 68.8 | 19 | 380 | 3 |
+| `9ff9a0bb` | 2 | 17 | 15 | 0 | 40.7 | 81.3 | 4 | 978 | 1,406 |
+| `3e4ec1ee` | 3 | 30 | 30 | 0 | 36.5 | 73.6 | 12 | 731 | 760 |
+| `9ff9a0bb` | 3 | 34 | 26 | 0 | 36.0 | 77.5 | 11 | 696 | 293 |
+
+**There is no gain.** In the one pair on a quiet host, `9ff9a0bb` was 2 s slower by the median and 5 s by the slowest report, and left more replays. The last column sums all virtual CPUs and includes the ingestion run.
+Contention of the host is the likely cause of the two runs that missed bugs, and it prevents a closer comparison.
+
+The release reports every reproduced race. In runs 1 and 3 of `9ff9a0bb`, the eight unreported bugs were anomalies, which their expectation `REPRODUCED` permits, so the medians cover different bugs.
+In its run 2, 17 bugs were still pending, and `last-unit/check-first`, which should be a report, was an anomaly. Its three runs had anomalies on 5, 1 and 3 correct flows.
+
+No queue drained, so every run exited 1, and a false report from a remaining replay would not have been seen. The timeout also truncates the times. The [slowest reports of `26d2825e`](closed-proofs.md), 101 to 123 s, were measured with `--timeout 120`.
+
+An earlier attempt lost two of the newer build's three runs: `verify` was still waiting for the queue when the outer timeout ended it, and its output went through a pipe. Set `--timeout` below the outer limit and write the output to a file.
