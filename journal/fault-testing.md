@@ -331,3 +331,43 @@ Each ran once, with the default settling time.
 
 In the rolling upgrade, old and new collectors rejected each other, so two nodes took over 60 s to be ready, and the old worker could complete no job.
 Neither lost a batch or stored a verdict.
+
+## Results before deep checkouts
+
+[The journal](fault-testing.md#third-review) names the build of each run and the evidence for each violation. Each ran once, two at a time on nine
+shared cores of a virtual machine. The random runs had `--overlap 3`. Seeds 901, 902, 706 and 707 ran last, on one build.
+
+| Options | Seed | Faults | Slowest report | Result |
+|---|---|---|---|---|
+| `--seconds 400` | 901 | 31 | 54 s | No violation |
+| `--seconds 360 --long-every 4` | 902 | 24 | 207 s | No violation |
+| `--seconds 240 --long-every 0`, 11 kinds of fault | 801 | 17 | 172 s | No violation |
+| `--seconds 620 --long-every 0`, 24 kinds | 501 | 39 | 636 s | **14 violations** at a load average of up to 220: a rolling restart timed out, and 11 reports were late |
+| `--scenario destroy` | 702 | 1 | 19 s | No violation |
+| `--scenario withhold` | 703 | 10 | 15 s | No violation |
+| `--scenario overload --seconds 90`, with credits, on four cores | 505 | 1 | 4.9 s | No violation. 95% of the disks' bandwidth at ten times that, memory up 6% |
+| `--scenario offline_upgrade`, from 0.1.0 | 704 | 1 | 85 s | **4 violations** while old and new agents were mixed: 3 races had no finding, and 1 was `inconclusive` for an unknown reason |
+| `--scenario upgrade`, from 0.1.0 | 701 | 1 | 193 s | **5 violations** in that phase: 3 races had no finding, and 2 replays failed for a cause that is corrected |
+| `--scenario upgrade`, from `3e4ec1ee`, on four cores | 701 | 1 | 12 s | No violation |
+| `--scenario churn` | 707 | 19 | 10 s | No violation. 100%, 100% and 98.9% complete windows |
+| `--scenario clocks` | 706 | 11 | 13 s | No violation |
+
+The four random runs have 111 faults, 19,592 conflicts and 411 reports. None lost an acknowledged batch, had a false report, or gave a verdict that
+promise 3 forbids.
+
+At commit `06eb342d`, on 32 cores at a load average of up to about 200, `--seconds 400 --overlap 3 --seed 901` had no violation in 12 faults and 65 reports.
+The slowest report took 254 s, and 1,632 of 3,258 conflicts were incomplete. A [second checker](recorded-requests.md) ran 108 faults there. It found all 174 timely
+races reported and no false report, and one batch on fewer than two disks, which [that checker's own error reproduces](recorded-requests.md#the-batch-on-fewer-than-two-disks).
+
+These ran once each on nine shared cores. The zone scenarios had `--collectors 6`:
+
+| Options | Seed | Load average | Result |
+|---|---|---|---|
+| `--scenario zone_loss` | 1 | About 70 | No violation. Three races were reported 17 to 21 s after the evidence. [The journal](evidence-of-death.md#a-zone-that-is-cut-off) has a failed run of an earlier build |
+| `--scenario slow_zone --seconds 60` | 1 | About 55 | No violation. All 20 races were reported, the slowest after 16 s |
+| The same | 2 | 120 to 165 | **9 violations:** 8 of 16 reports took over 60 s, up to 130 s. Before the fault, the start and the first report took three minutes |
+| `--seconds 240 --overlap 3` | 901 | About 90 | **6 violations:** after the power loss of all nodes, the last of 18 faults, they were not ready within two minutes. The test then skipped the retirement of a vanished host, which explains three of them |
+
+On 32 shared cores, `cases/run-groups storage/rolling-upgrade` passed at a load average of 80 to 190. `--scenario controllers --seed 708` passed once, at 10 to 80,
+and **failed in [all runs](bugs/C2.md#runs) that exceeded 100**. In the last, the restored nodes were not ready within 120 s, and 4 of 7,364 conflicts' findings
+were absent from the last sample, probably because they changed state between its two requests.

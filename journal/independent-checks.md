@@ -192,3 +192,16 @@ That the two earlier runs failed for this reason is an inference.
 | After a stop of 6 to 14 minutes without running emitters, 31, 46 and 24 findings of the three old data directories were `incomplete` | The seals jumped to the present, and the windows were evicted before the rebuilt shards had offered their witnesses | Fixed in `339e2e0c` |
 | A correct checkout that spins on `SETNX` ended `inconclusive`, "A run did not end within 2000 steps", for the first pair of two runs | Unknown. Later pairs were refuted | Open |
 | While any emitter was late, harmless replays of a checkout were `inconclusive` | Its `LPUSH` to a capped log counts as a message that the late emitter may have consumed | Open |
+
+### After the last changes
+
+[The guarantees](../docs/guarantees.md#results) have the results. `f067531d` differs from `9ff9a0bb` by one change to the oracle, which landed after the first two runs had started.
+The three data directories opened together, on the cores of the depth-40 run while that was catching up. Each old build had run `bin/fleet verify` until four reports existed. Its worker was then killed, so that replays stayed queued, and one report was suppressed.
+
+| Violation in `zone_outages` | Evidence |
+|---|---|
+| A report was posted under two delivery ids | The new leader posted it 3 s after the old one was paused, and the second post came as that one resumed, with the suffix `-1`. Probably the old leader had chosen the report before its pause, and read the count of its announcements afterwards. Open |
+| A zone with empty disks was not ready in two minutes | Its two collectors took about 30 and 45 s to listen, and a rebuild took 43 s, on cores without idle time |
+| Four anomalies took over five minutes | Not examined. They occurred between the second and the last outage |
+
+Not checked: all that the [list](promise-list.md) marks so; decisions across a restore or an upgrade; `slow_zone` and `controllers` with checkouts; and the remaining scenarios on the final build.
