@@ -202,6 +202,6 @@ The three data directories opened together, on the cores of the depth-40 run whi
 |---|---|
 | A report was posted under two delivery ids | The new leader posted it 3 s after the old one was paused, and the second post came as that one resumed, with the suffix `-1`. Probably the old leader had chosen the report before its pause, and read the count of its announcements afterwards. Open |
 | A zone with empty disks was not ready in two minutes | Its two collectors took about 30 and 45 s to listen, and a rebuild took 43 s, on cores without idle time |
-| Four anomalies took over five minutes | Not examined. They occurred between the second and the last outage |
+| Four anomalies took over five minutes | At depth 40 too, lost view counts waited while reports passed them. Both writers store the same value, so probably they are in the tier of [likely harmless jobs](../docs/operations.md#replay-order). Open |
 
 Not checked: all that the [list](promise-list.md) marks so; decisions across a restore or an upgrade; `slow_zone` and `controllers` with checkouts; and the remaining scenarios on the final build.
