@@ -75,7 +75,7 @@ final class CollectorService implements CollectorRegistry {
                         .selectAnswers(heartbeat.answeredTargets())),
             heartbeat.servicePatterns(),
             access.callLocked(
-                state -> state.isUpgraded() ? EpochMicros.of(coverage.getClusterTime()) : 0L));
+                state -> state.hasFormat(4) ? EpochMicros.of(coverage.getClusterTime()) : 0L));
     if (access.callLocked(state -> state.getRoster().isChangedBy(update))) {
       access.commitCommand(update);
     }

@@ -41,7 +41,7 @@ final class DecisionService implements DecisionStore {
 
   @Override
   public void decideOutcome(String outcomeId, Decision decision, String reason) throws IOException {
-    if (!access.readLinearizable(ControllerState::isUpgraded)) {
+    if (!access.readLinearizable(state -> state.hasFormat(4))) {
       throw new IllegalArgumentException(
           "decisions need controller state format 4; upgrade or remove the remaining voters first");
     }

@@ -274,7 +274,7 @@ final class FindingService implements FindingStore {
     for (FindingState state : FindingState.values()) {
       counts.put(state, 0);
     }
-    if (!access.callLocked(ControllerState::isUpgraded)) {
+    if (!access.callLocked(state -> state.hasFormat(4))) {
       // A node of an earlier release rejects a reply that names this state.
       counts.remove(FindingState.ANOMALY);
     }

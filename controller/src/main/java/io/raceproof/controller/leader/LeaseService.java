@@ -77,7 +77,7 @@ final class LeaseService implements ReplayQueue {
           state.getSignatures().isRetry(job) ? state.getRoster().getDeployedDigests() : Map.of(),
           listReportedProofs(state, job),
           downtimes,
-          state.isUpgraded());
+          state.hasFormat(4));
     }
 
     ReplayJob readJob(StateAccess access) throws IOException {

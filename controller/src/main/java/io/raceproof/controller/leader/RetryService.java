@@ -129,7 +129,7 @@ final class RetryService implements ReaderRegistry {
     Map<String, String> deployed =
         access.callLocked(state -> state.getRoster().getDeployedDigests());
     List<String> signatureIds =
-        selectOutdated(idle, queued, deployed, access.callLocked(ControllerState::isUpgraded));
+        selectOutdated(idle, queued, deployed, access.callLocked(state -> state.hasFormat(4)));
     if (!signatureIds.isEmpty()) {
       access.commitCommand(new StateCommand.EnqueueRetries(signatureIds, access.getTime()));
     }

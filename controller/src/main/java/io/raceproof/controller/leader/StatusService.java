@@ -148,7 +148,7 @@ final class StatusService implements StatusSource {
               hotKeys,
               listUnwatched(state),
               alerts,
-              state.isUpgraded() ? services : StatusMigration.convertServices(services));
+              state.hasFormat(4) ? services : StatusMigration.convertServices(services));
         });
   }
 

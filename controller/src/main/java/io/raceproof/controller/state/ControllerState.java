@@ -33,7 +33,7 @@ import java.util.concurrent.locks.ReentrantLock;
  * <p>Callers hold {@link #getLock} while they use any of its parts.
  */
 public final class ControllerState implements ReplicatedState {
-  public static final byte FORMAT_VERSION = 4;
+  public static final byte FORMAT_VERSION = 5;
 
   /** The format of an empty state, and of every command but an upgrade. */
   static final byte INITIAL_FORMAT_VERSION = 2;

@@ -21,11 +21,11 @@ class FormatUpgraderTest {
     attemptUpgrade(createFailingTransport(new IOException("unknown method")));
     leader.reportWorker("peer", 1);
     attemptUpgrade(createFailingTransport(new ConnectException()));
-    attemptUpgrade((address, method, request, timeout) -> Json.encodeValue(3));
+    attemptUpgrade((address, method, request, timeout) -> Json.encodeValue(4));
     assertThat(writeSnapshot(leader.state)).startsWith(2);
 
-    attemptUpgrade((address, method, request, timeout) -> Json.encodeValue(4));
-    assertThat(writeSnapshot(leader.state)).startsWith(4);
+    attemptUpgrade((address, method, request, timeout) -> Json.encodeValue(5));
+    assertThat(writeSnapshot(leader.state)).startsWith(5);
   }
 
   @Test

@@ -79,10 +79,10 @@ class StateDeterminismTest {
   void unknownFormatVersionStopsTheReplica() {
     ControllerState state = new ControllerState(new InMemoryBlobStore());
 
-    assertThatThrownBy(() -> state.applyCommand(new byte[] {5, '{', '}'}))
-        .hasMessageContaining("format version 5");
-    assertThatThrownBy(() -> state.readSnapshot(new ByteArrayInputStream(new byte[] {5})))
-        .hasMessageContaining("format version 5");
+    assertThatThrownBy(() -> state.applyCommand(new byte[] {6, '{', '}'}))
+        .hasMessageContaining("format version 6");
+    assertThatThrownBy(() -> state.readSnapshot(new ByteArrayInputStream(new byte[] {6})))
+        .hasMessageContaining("format version 6");
   }
 
   private static void runRandomStep(TestLeader leader, Random random) throws IOException {
