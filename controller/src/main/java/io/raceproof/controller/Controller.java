@@ -5,6 +5,7 @@ import io.raceproof.controller.blob.BlobId;
 import io.raceproof.controller.blob.ReplicatedBlobStore;
 import io.raceproof.controller.leader.FormatUpgrader;
 import io.raceproof.controller.leader.LeaderServices;
+import io.raceproof.controller.leader.RevisionService;
 import io.raceproof.controller.raft.NoLeaderException;
 import io.raceproof.controller.raft.PeerMethod;
 import io.raceproof.controller.raft.PeerTransport;
@@ -149,7 +150,7 @@ public final class Controller implements Closeable {
   public <T> T getService(Class<T> type) throws NoLeaderException {
     LeaderServices current = requireServices();
     return type == ControllerGroup.class
-        ? type.cast(new VoterService(raft, blobs))
+        ? type.cast(new VoterService(raft, blobs, current.getService(RevisionService.class)))
         : current.getService(type);
   }
 

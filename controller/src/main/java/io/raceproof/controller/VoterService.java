@@ -1,6 +1,7 @@
 package io.raceproof.controller;
 
 import io.raceproof.controller.blob.ReplicatedBlobStore;
+import io.raceproof.controller.leader.RevisionService;
 import io.raceproof.controller.raft.RaftNode;
 import io.raceproof.controller.raft.Voter;
 import io.raceproof.protocol.cluster.ControllerGroup;
@@ -13,14 +14,17 @@ import java.util.stream.Stream;
 final class VoterService implements ControllerGroup {
   private final RaftNode raft;
   private final ReplicatedBlobStore blobs;
+  private final RevisionService revisions;
 
-  VoterService(RaftNode raft, ReplicatedBlobStore blobs) {
+  VoterService(RaftNode raft, ReplicatedBlobStore blobs, RevisionService revisions) {
+    this.revisions = revisions;
     this.raft = raft;
     this.blobs = blobs;
   }
 
   @Override
-  public void addController(String nodeId, String apiUrl) throws IOException {
+  public void addControllerOnce(String nodeId, String apiUrl, long revision) throws IOException {
+    recordRequest(nodeId, "promote", revision);
     Voter added = new Voter(nodeId, apiUrl);
     // The first copy precedes the vote, so that a failure leaves the group as it was. The second
     // covers the blobs that were stored meanwhile.
@@ -40,7 +44,8 @@ final class VoterService implements ControllerGroup {
   }
 
   @Override
-  public void removeController(String nodeId) throws IOException {
+  public void removeControllerOnce(String nodeId, long revision) throws IOException {
+    recordRequest(nodeId, "remove", revision);
     if (!listControllerIds().contains(nodeId)) {
       return;
     }
@@ -51,5 +56,10 @@ final class VoterService implements ControllerGroup {
       blobs.awaitRepair(remaining, remaining.size() / 2 + 1);
     }
     raft.changeVoters(removal);
+  }
+
+  /** A repeat proceeds while it is the latest command on its voter, to finish a failed attempt. */
+  private void recordRequest(String nodeId, String action, long revision) throws IOException {
+    revisions.commitOnce("the vote of " + nodeId, action, revision);
   }
 }

@@ -79,8 +79,24 @@ paths:
           description: Those of the configuration, then the stored ones
           content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Decision"}}}, text/plain: {}}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/revision:
+    get:
+      summary: Get the revision to send with a command and with each repeat of it
+      responses:
+        "200":
+          description: The revision, which is null until all controllers run this release
+          content: {application/json: {schema: {type: object, properties: {revision: {type: [integer, "null"], format: int64}}}}}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/decisions/{id}:
-    parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+    parameters: &command
+      - {name: id, in: path, required: true, schema: {type: string}}
+      - &revision
+        name: revision
+        in: query
+        description: >
+          From /api/v1/revision. The command applies at most once, and gets 409 if another has changed
+          its target since. Default: the revision at the request's arrival
+        schema: {type: integer, format: int64}
     put:
       summary: Decide the outcome with this id, which is a finding's outcome_id. undecided removes the decision
       requestBody:
@@ -117,6 +133,7 @@ paths:
           content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Emitter"}}}}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/emitters/retire:
+    parameters: [*revision]
     post:
       summary: Retire emitters by emitter id or instance id
       requestBody:
@@ -150,18 +167,18 @@ paths:
         content: {application/json: {schema: {type: object, required: [emitter_ids], properties: {emitter_ids: {type: array, items: {type: string}}}}}}
       responses: *retired
   /api/v1/nodes/{id}:
-    parameters: *id
+    parameters: *command
     delete:
       summary: Forget a stopped node and remove its vote
       responses: &empty
         "204": {description: Done}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/nodes/{id}/drain:
-    parameters: *id
+    parameters: *command
     post: {summary: Start draining a collector, responses: *empty}
     delete: {summary: Return a collector to service, responses: *empty}
   /api/v1/nodes/{id}/promote:
-    parameters: *id
+    parameters: *command
     post: {summary: Give a running controller a vote, responses: *empty}
   /api/v1/configuration/reload:
     post: {summary: Reload this node's configuration file, responses: *empty}
@@ -188,7 +205,7 @@ components:
     token: {type: http, scheme: bearer}
   responses:
     Error:
-      description: 400 bad input, 401 no valid token, 403 wrong token, 404 unknown id, 503 no leader
+      description: 400 bad input, 401 no valid token, 403 wrong token, 404 unknown id, 409 superseded command, 503 no leader
       content: {application/json: {schema: {type: object, properties: {error: {type: string}}}}}
   schemas:
     Harm:

@@ -1,6 +1,7 @@
 package io.raceproof.controller.leader;
 
 import io.raceproof.controller.state.ControllerState;
+import io.raceproof.controller.state.RevisionTable;
 import io.raceproof.controller.state.StateCommand;
 import io.raceproof.protocol.cluster.DecisionStore;
 import io.raceproof.protocol.config.Configuration;
@@ -21,12 +22,17 @@ import java.util.function.Supplier;
 final class DecisionService implements DecisionStore {
   private final StateAccess access;
   private final CoverageTracker coverage;
+  private final RevisionService revisions;
   private final Supplier<Configuration> configuration;
 
   DecisionService(
-      StateAccess access, CoverageTracker coverage, Supplier<Configuration> configuration) {
+      StateAccess access,
+      CoverageTracker coverage,
+      RevisionService revisions,
+      Supplier<Configuration> configuration) {
     this.access = access;
     this.coverage = coverage;
+    this.revisions = revisions;
     this.configuration = configuration;
   }
 
@@ -40,7 +46,8 @@ final class DecisionService implements DecisionStore {
   }
 
   @Override
-  public void decideOutcome(String outcomeId, Decision decision, String reason) throws IOException {
+  public void decideOutcomeOnce(String outcomeId, Decision decision, String reason, long revision)
+      throws IOException {
     if (!access.readLinearizable(state -> state.hasFormat(4))) {
       throw new IllegalArgumentException(
           "decisions need controller state format 4; upgrade or remove the remaining voters first");
@@ -52,11 +59,18 @@ final class DecisionService implements DecisionStore {
               .formatted(outcomeId, Json.formatEnum(configured.decision())));
     }
     Optional<OutcomeKey> key = access.callLocked(state -> findOutcomeKey(state, outcomeId));
+    String target = RevisionTable.formatOutcomeTarget(outcomeId);
+    String action = decision + ":" + reason;
     if (key.isPresent()) {
       Instant now = access.callLocked(state -> coverage.getClusterTime());
-      access.commitCommand(
+      revisions.commitOnce(
+          target,
+          action,
+          revision,
           new StateCommand.SaveDecision(new OutcomeDecision(key.get(), decision, reason, now)));
-    } else if (decision != Decision.UNDECIDED) {
+    } else if (decision == Decision.UNDECIDED) {
+      revisions.commitOnce(target, action, revision);
+    } else {
       throw new NoSuchElementException(
           "no finding or stored decision has the outcome id " + outcomeId);
     }

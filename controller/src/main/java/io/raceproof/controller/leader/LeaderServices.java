@@ -44,8 +44,9 @@ public final class LeaderServices {
       Supplier<Configuration> configuration,
       InstantSource clock) {
     access = new StateAccess(consensus, state, blobs, clock);
-    nodes = new NodeService(access);
     coverage = new CoverageTracker(access);
+    RevisionService revisions = new RevisionService(access, coverage);
+    nodes = new NodeService(access, revisions);
     UntestedClasses untested = new UntestedClasses();
     collectors = new CollectorService(access, coverage, untested);
     leases = new LeaseService(access, nodes, untested, configuration);
@@ -82,8 +83,9 @@ public final class LeaderServices {
             status,
             retries,
             webhook,
-            new DecisionService(access, coverage, configuration),
-            new RosterService(access, coverage));
+            revisions,
+            new DecisionService(access, coverage, revisions, configuration),
+            new RosterService(access, coverage, revisions));
     nextSaveAt = clock.instant().plus(SAVE_INTERVAL);
     nextReviewAt = clock.instant();
   }

@@ -28,13 +28,15 @@ final class NodeService implements NodeRegistry {
   private static final Duration WORKER_RETENTION = Duration.ofMinutes(10);
 
   private final StateAccess access;
+  private final RevisionService revisions;
   private final Instant termStartAt;
   private final Map<String, ReceivedReport> reports = new ConcurrentHashMap<>();
 
   private record ReceivedReport(NodeReport report, Instant receivedAt) {}
 
-  NodeService(StateAccess access) {
+  NodeService(StateAccess access, RevisionService revisions) {
     this.access = access;
+    this.revisions = revisions;
     termStartAt = access.getTime();
   }
 
@@ -57,7 +59,7 @@ final class NodeService implements NodeRegistry {
   }
 
   @Override
-  public void setDraining(String nodeId, boolean draining) throws IOException {
+  public void setDrainingOnce(String nodeId, boolean draining, long revision) throws IOException {
     Member member =
         access
             .readLinearizable(state -> state.getMembership().findNode(nodeId))
@@ -66,9 +68,11 @@ final class NodeService implements NodeRegistry {
       throw new IllegalArgumentException(
           "node " + nodeId + " has no collector role, so it can be stopped without draining");
     }
-    access.commitCommand(new StateCommand.SetDraining(nodeId, draining));
-    LOG.info(
-        "{} collector {}: an operator requested it", draining ? "Draining" : "Undraining", nodeId);
+    String action = draining ? "Draining" : "Undraining";
+    if (revisions.commitOnce(
+        "collector " + nodeId, action, revision, new StateCommand.SetDraining(nodeId, draining))) {
+      LOG.info("{} collector {}: an operator requested it", action, nodeId);
+    }
   }
 
   @Override

@@ -30,14 +30,16 @@ final class RosterService implements EmitterRoster {
 
   private final StateAccess access;
   private final CoverageTracker coverage;
+  private final RevisionService revisions;
 
-  RosterService(StateAccess access, CoverageTracker coverage) {
+  RosterService(StateAccess access, CoverageTracker coverage, RevisionService revisions) {
+    this.revisions = revisions;
     this.access = access;
     this.coverage = coverage;
   }
 
   @Override
-  public List<String> retireEmitter(String id) throws IOException {
+  public List<String> retireEmitterOnce(String id, long revision) throws IOException {
     List<Long> emitterIds =
         access.readLinearizable(
             state ->
@@ -52,7 +54,10 @@ final class RosterService implements EmitterRoster {
     if (emitterIds.isEmpty()) {
       throw new NoSuchElementException("no emitter has the id or instance id " + id);
     }
-    return commitRetirements(emitterIds, Retirement.Cause.OPERATOR);
+    StateCommand.UpdateRoster update = planRetirements(emitterIds, Retirement.Cause.OPERATOR);
+    return revisions.commitOnce("emitter " + id, "retire", revision, update)
+        ? listRetiredIds(update)
+        : List.of();
   }
 
   @Override
@@ -149,6 +154,22 @@ final class RosterService implements EmitterRoster {
   /** Retires those of {@code emitterIds} that are live, and returns their ids. */
   private List<String> commitRetirements(List<Long> emitterIds, Retirement.Cause cause)
       throws IOException {
+    StateCommand.UpdateRoster update = planRetirements(emitterIds, cause);
+    if (!update.retirements().isEmpty()) {
+      access.commitCommand(update);
+    }
+    return listRetiredIds(update);
+  }
+
+  private static List<String> listRetiredIds(StateCommand.UpdateRoster update) {
+    return update.retirements().stream()
+        .map(Retirement::emitterId)
+        .map(EmitterStatus::formatId)
+        .toList();
+  }
+
+  private StateCommand.UpdateRoster planRetirements(List<Long> emitterIds, Retirement.Cause cause)
+      throws IOException {
     List<Retirement> retirements =
         access.callLocked(
             state ->
@@ -160,11 +181,7 @@ final class RosterService implements EmitterRoster {
                             new Retirement(
                                 entry.getEmitterId(), cause, getRetirementMicros(state, entry)))
                     .toList());
-    if (!retirements.isEmpty()) {
-      access.commitCommand(
-          new StateCommand.UpdateRoster(List.of(), retirements, List.of(), List.of()));
-    }
-    return retirements.stream().map(Retirement::emitterId).map(EmitterStatus::formatId).toList();
+    return new StateCommand.UpdateRoster(List.of(), retirements, List.of(), List.of());
   }
 
   /** If this node's clock is slow, a known sign of life must not revoke the retirement. */

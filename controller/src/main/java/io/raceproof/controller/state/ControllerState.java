@@ -55,11 +55,13 @@ public final class ControllerState implements ReplicatedState {
       JobTable jobs,
       ReportTable reports,
       DeletionTable deletions,
-      DecisionTable decisions) {
-    /** The snapshots of earlier releases have no {@code deletions} or {@code decisions}. */
+      DecisionTable decisions,
+      RevisionTable revisions) {
+    /** The snapshots of earlier releases lack some of the last three tables. */
     Tables {
       deletions = Objects.requireNonNullElseGet(deletions, DeletionTable::new);
       decisions = Objects.requireNonNullElseGet(decisions, DecisionTable::new);
+      revisions = Objects.requireNonNullElseGet(revisions, RevisionTable::new);
     }
 
     static Tables createEmpty() {
@@ -70,7 +72,8 @@ public final class ControllerState implements ReplicatedState {
           new JobTable(),
           new ReportTable(),
           new DeletionTable(),
-          new DecisionTable());
+          new DecisionTable(),
+          new RevisionTable());
     }
 
     /** The jobs are most of a large state, and immutable, so they come last and from a copy. */
@@ -82,6 +85,7 @@ public final class ControllerState implements ReplicatedState {
       json.writePOJOField("reports", reports);
       json.writePOJOField("deletions", deletions);
       json.writePOJOField("decisions", decisions);
+      json.writePOJOField("revisions", revisions);
       JobTable copiedJobs = jobs.copyTable();
       resumeCommands.run();
       json.writePOJOField("jobs", copiedJobs);
@@ -134,6 +138,10 @@ public final class ControllerState implements ReplicatedState {
 
   public DecisionTable getDecisions() {
     return tables.decisions();
+  }
+
+  public RevisionTable getRevisions() {
+    return tables.revisions();
   }
 
   @Override
@@ -249,6 +257,11 @@ public final class ControllerState implements ReplicatedState {
       getDecisions().saveDecision(save.decision());
     } else if (command instanceof StateCommand.UpdateRechecks update) {
       replays.updateRechecks(update);
+    } else if (command instanceof StateCommand.ApplyOnce once) {
+      if (getRevisions().getStatus(once.request()) == RevisionTable.Status.UNCHANGED) {
+        getRevisions().recordChange(once.request(), once.at());
+        once.commands().forEach(this::applyTransition);
+      }
     } else if (command instanceof StateCommand.ApplyBatch batch) {
       batch.commands().forEach(this::applyTransition);
     } else if (command instanceof StateCommand.UpgradeFormat upgrade) {

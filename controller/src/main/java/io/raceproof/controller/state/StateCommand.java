@@ -56,6 +56,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = StateCommand.DelayPosts.class, name = "delay_posts"),
   @JsonSubTypes.Type(value = StateCommand.SaveDecision.class, name = "save_decision"),
   @JsonSubTypes.Type(value = StateCommand.UpdateRechecks.class, name = "update_rechecks"),
+  @JsonSubTypes.Type(value = StateCommand.ApplyOnce.class, name = "apply_once"),
   @JsonSubTypes.Type(value = StateCommand.ApplyBatch.class, name = "apply_batch"),
   @JsonSubTypes.Type(value = StateCommand.UpgradeFormat.class, name = "upgrade_format"),
   @JsonSubTypes.Type(value = StateCommand.MarkAnnounced.class, name = "mark_announced")
@@ -198,6 +199,10 @@ public sealed interface StateCommand {
 
   /** Applies {@code commands} in order. Version 3 lacks this command. */
   record ApplyBatch(List<StateCommand> commands) implements StateCommand {}
+
+  /** Applies {@code commands} if the request's target is unchanged. Needs format 5. */
+  record ApplyOnce(RevisionTable.Request request, List<StateCommand> commands, Instant at)
+      implements StateCommand {}
 
   /** Enables {@code version}. A replica of an earlier release stops at its version byte. */
   record UpgradeFormat(int version) implements StateCommand {

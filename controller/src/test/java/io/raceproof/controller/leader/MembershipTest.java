@@ -1,6 +1,7 @@
 package io.raceproof.controller.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.raceproof.controller.raft.NoLeaderException;
@@ -21,7 +22,9 @@ import io.raceproof.protocol.cluster.HeartbeatReply;
 import io.raceproof.protocol.cluster.Member;
 import io.raceproof.protocol.cluster.NodeRegistry;
 import io.raceproof.protocol.cluster.Retirement;
+import io.raceproof.protocol.cluster.RevisionSource;
 import io.raceproof.protocol.cluster.Role;
+import io.raceproof.protocol.cluster.StaleCommandException;
 import io.raceproof.protocol.cluster.WindowDefect;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.json.Json;
@@ -213,6 +216,38 @@ class MembershipTest {
 
     assertThat(map.collectors()).extracting(Member::incarnation).containsExactly(11L, 23L);
     assertThat(map.partitionOwners()).containsOnly("first");
+  }
+
+  @Test
+  void delayedCopyOfADrainDoesNotFollowALaterUndrain() throws IOException {
+    NodeRegistry nodes = leader.getService(NodeRegistry.class);
+    long revision = readRevision();
+    nodes.setDrainingOnce("second", true, revision);
+    nodes.setDrainingOnce("first", false, revision);
+    nodes.setDrainingOnce("second", false, readRevision());
+    leader.startTerm();
+
+    assertThatExceptionOfType(StaleCommandException.class)
+        .isThrownBy(
+            () -> leader.getService(NodeRegistry.class).setDrainingOnce("second", true, revision));
+    assertThat(sendStatus(FIRST, List.of()).map().partitionOwners()).contains("second");
+  }
+
+  @Test
+  void delayedCopyOfARetirementSparesTheSuccessor() throws IOException {
+    EmitterRoster roster = leader.getService(EmitterRoster.class);
+    registerEmitter(1, "pod-a", 60);
+    long revision = readRevision();
+    assertThat(roster.retireEmitterOnce("pod-a", revision)).hasSize(1);
+    registerEmitter(2, "pod-a", 0);
+
+    assertThat(roster.retireEmitterOnce("pod-a", revision)).isEmpty();
+    assertThat(roster.retireEmitterOnce("pod-a", readRevision()))
+        .containsExactly(EmitterStatus.formatId(2));
+  }
+
+  private long readRevision() throws IOException {
+    return leader.getService(RevisionSource.class).readRevision().revision();
   }
 
   @Test

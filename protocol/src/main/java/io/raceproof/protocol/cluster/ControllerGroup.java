@@ -8,7 +8,12 @@ public interface ControllerGroup {
   /**
    * Adds a running controller, and returns once it has the log and a verified copy of each blob.
    */
-  void addController(String nodeId, String apiUrl) throws IOException;
+  default void addController(String nodeId, String apiUrl) throws IOException {
+    addControllerOnce(nodeId, apiUrl, RevisionSource.UNCONDITIONAL);
+  }
+
+  /** As {@link #addController}, at a {@link RevisionSource revision}. */
+  void addControllerOnce(String nodeId, String apiUrl, long revision) throws IOException;
 
   /** Returns the ids of the voters, including those that have never started. */
   List<String> listControllerIds() throws IOException;
@@ -17,5 +22,10 @@ public interface ControllerGroup {
    * Removes a voter, unless a majority of the others cannot get a verified copy of each blob. Does
    * nothing if {@code nodeId} is not a voter.
    */
-  void removeController(String nodeId) throws IOException;
+  default void removeController(String nodeId) throws IOException {
+    removeControllerOnce(nodeId, RevisionSource.UNCONDITIONAL);
+  }
+
+  /** As {@link #removeController}, at a {@link RevisionSource revision}. */
+  void removeControllerOnce(String nodeId, long revision) throws IOException;
 }

@@ -15,5 +15,12 @@ public interface DecisionStore {
    * java.util.NoSuchElementException} for another decision about an unknown outcome, and {@link
    * IllegalArgumentException} if the configuration decides the outcome otherwise.
    */
-  void decideOutcome(String outcomeId, Decision decision, String reason) throws IOException;
+  default void decideOutcome(String outcomeId, Decision decision, String reason)
+      throws IOException {
+    decideOutcomeOnce(outcomeId, decision, reason, RevisionSource.UNCONDITIONAL);
+  }
+
+  /** As {@link #decideOutcome}, at a {@link RevisionSource revision}. */
+  void decideOutcomeOnce(String outcomeId, Decision decision, String reason, long revision)
+      throws IOException;
 }

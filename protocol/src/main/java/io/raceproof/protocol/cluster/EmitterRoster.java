@@ -11,7 +11,12 @@ import java.util.Set;
  */
 public interface EmitterRoster {
   /** Retires the emitters whose emitter id or instance id is {@code id}, and returns their ids. */
-  List<String> retireEmitter(String id) throws IOException;
+  default List<String> retireEmitter(String id) throws IOException {
+    return retireEmitterOnce(id, RevisionSource.UNCONDITIONAL);
+  }
+
+  /** As {@link #retireEmitter}, at a {@link RevisionSource revision}. A repeat returns no id. */
+  List<String> retireEmitterOnce(String id, long revision) throws IOException;
 
   /**
    * Retires the emitters whose instance is not in {@code liveInstanceIds}, and returns their ids.

@@ -37,6 +37,9 @@ public final class ApiRequests {
     }
   }
 
+  /** The response that precedes a command. {@code revision} is null before state format 5. */
+  public record Revision(@Nullable Long revision) {}
+
   private static void requireField(String name, @Nullable Object value) {
     if (value == null) {
       throw new IllegalArgumentException("field " + name + " is missing");

@@ -8,6 +8,8 @@ import io.javalin.http.HttpResponseException;
 import io.javalin.util.JavalinException;
 import io.raceproof.collector.Collector;
 import io.raceproof.controller.Controller;
+import io.raceproof.protocol.cluster.RevisionSource;
+import io.raceproof.protocol.concurrent.PeriodicTask;
 import io.raceproof.protocol.json.CompressedJson;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.protocol.witness.ReaderSource;
@@ -49,6 +51,7 @@ public final class ApiServer implements AutoCloseable {
       Pattern.compile("/(api/.*|internal/.*|metrics|readyz)");
 
   private final Javalin javalin;
+  private final PeriodicTask pauseTicker;
 
   /**
    * What the routes serve.
@@ -86,6 +89,8 @@ public final class ApiServer implements AutoCloseable {
       throws IOException {
     AccessControl accessControl = new AccessControl(credentials);
     SSLContext tlsContext = credentials == null ? null : credentials.createNodeContext();
+    PauseDetector pauses = new PauseDetector(System::nanoTime);
+    var revisions = new CommandRevisions(backend.getLeader(RevisionSource.class), pauses);
     javalin =
         Javalin.create(
             config -> {
@@ -108,9 +113,10 @@ public final class ApiServer implements AutoCloseable {
                   (e, context) -> sendError(context, e.getStatus(), e));
               config.routes.exception(
                   Exception.class, (e, context) -> sendError(context, ApiError.getStatus(e), e));
-              new FindingRoutes(backend, credentials).addRoutes(config.routes);
-              new DecisionRoutes(backend).addRoutes(config.routes);
-              new ClusterRoutes(backend).addRoutes(config.routes);
+              revisions.addRoutes(config.routes);
+              new FindingRoutes(backend, revisions, credentials).addRoutes(config.routes);
+              new DecisionRoutes(backend, revisions).addRoutes(config.routes);
+              new ClusterRoutes(backend, revisions).addRoutes(config.routes);
               new NodeRoutes(backend).addRoutes(config.routes);
             });
     try {
@@ -125,6 +131,8 @@ public final class ApiServer implements AutoCloseable {
               + e.getMessage(),
           e);
     }
+    pauseTicker =
+        PeriodicTask.start("pause-detector", PauseDetector.TICK_INTERVAL, pauses::recordTick);
   }
 
   private static ServerConnector createConnector(
@@ -178,6 +186,7 @@ public final class ApiServer implements AutoCloseable {
 
   @Override
   public void close() {
+    pauseTicker.close();
     javalin.stop();
   }
 }

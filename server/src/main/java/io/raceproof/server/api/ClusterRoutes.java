@@ -14,6 +14,7 @@ import io.raceproof.server.rpc.Polling;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.NoSuchElementException;
+import java.util.OptionalLong;
 
 /** The cluster's status, emitters and membership. The leader answers each of these. */
 final class ClusterRoutes {
@@ -27,8 +28,10 @@ final class ClusterRoutes {
   private final EmitterRoster roster;
   private final NodeRegistry nodes;
   private final ControllerGroup controllers;
+  private final CommandRevisions revisions;
 
-  ClusterRoutes(ApiServer.Backend backend) {
+  ClusterRoutes(ApiServer.Backend backend, CommandRevisions revisions) {
+    this.revisions = revisions;
     status = backend.getLeader(StatusSource.class);
     roster = backend.control().createProxy(EmitterRoster.class, FAILOVER_TIMEOUT);
     nodes = backend.getLeader(NodeRegistry.class);
@@ -56,10 +59,13 @@ final class ClusterRoutes {
   }
 
   private void retireEmitter(Context context) throws IOException {
+    String id = Json.decodeValue(context.bodyAsBytes(), ApiRequests.RetireEmitter.class).id();
+    OptionalLong revision = revisions.findRevision(context);
     ApiServer.sendJson(
         context,
-        roster.retireEmitter(
-            Json.decodeValue(context.bodyAsBytes(), ApiRequests.RetireEmitter.class).id()));
+        revision.isPresent()
+            ? roster.retireEmitterOnce(id, revision.getAsLong())
+            : roster.retireEmitter(id));
   }
 
   private void syncEmitters(Context context) throws IOException {
@@ -73,12 +79,18 @@ final class ClusterRoutes {
   }
 
   private void setDraining(Context context, boolean draining) throws IOException {
-    nodes.setDraining(context.pathParam("id"), draining);
+    OptionalLong revision = revisions.findRevision(context);
+    if (revision.isPresent()) {
+      nodes.setDrainingOnce(context.pathParam("id"), draining, revision.getAsLong());
+    } else {
+      nodes.setDraining(context.pathParam("id"), draining);
+    }
     context.status(204);
   }
 
   private void removeNode(Context context) throws IOException {
     String id = context.pathParam("id");
+    OptionalLong revision = revisions.findRevision(context);
     if (status.getStatus().findNode(id).isEmpty()
         && !controllers.listControllerIds().contains(id)) {
       throw new NoSuchElementException("no node has the id " + id);
@@ -93,13 +105,18 @@ final class ClusterRoutes {
                 .isEmpty())) {
       throw new IllegalArgumentException("node " + id + " is running; drain and stop it first");
     }
-    controllers.removeController(id);
+    if (revision.isPresent()) {
+      controllers.removeControllerOnce(id, revision.getAsLong());
+    } else {
+      controllers.removeController(id);
+    }
     nodes.removeNode(id);
     context.status(204);
   }
 
   private void addController(Context context) throws IOException {
     String id = context.pathParam("id");
+    OptionalLong revision = revisions.findRevision(context);
     NodeStatus node =
         status
             .getStatus()
@@ -112,7 +129,11 @@ final class ClusterRoutes {
                 () ->
                     new NoSuchElementException(
                         "no running node with the controller role has the id " + id));
-    controllers.addController(id, node.api());
+    if (revision.isPresent()) {
+      controllers.addControllerOnce(id, node.api(), revision.getAsLong());
+    } else {
+      controllers.addController(id, node.api());
+    }
     context.status(204);
   }
 }

@@ -13,13 +13,16 @@ import io.raceproof.server.config.EnumNames;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.util.Objects;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Owners' decisions. A request names an outcome, so a repeat cannot decide another question. */
 final class DecisionRoutes {
   private final DecisionStore decisions;
+  private final CommandRevisions revisions;
 
-  DecisionRoutes(ApiServer.Backend backend) {
+  DecisionRoutes(ApiServer.Backend backend, CommandRevisions revisions) {
+    this.revisions = revisions;
     decisions = backend.getLeader(DecisionStore.class);
   }
 
@@ -52,9 +55,14 @@ final class DecisionRoutes {
 
   private void decideOutcome(Context context, String decision, @Nullable String reason)
       throws IOException {
-    decisions.decideOutcome(
-        context.pathParam("outcome"),
-        EnumNames.parseConstant(Decision.class, "decision", decision),
-        Objects.requireNonNullElse(reason, "").strip());
+    String outcomeId = context.pathParam("outcome");
+    Decision parsed = EnumNames.parseConstant(Decision.class, "decision", decision);
+    String text = Objects.requireNonNullElse(reason, "").strip();
+    OptionalLong revision = revisions.findRevision(context);
+    if (revision.isPresent()) {
+      decisions.decideOutcomeOnce(outcomeId, parsed, text, revision.getAsLong());
+    } else {
+      decisions.decideOutcome(outcomeId, parsed, text);
+    }
   }
 }

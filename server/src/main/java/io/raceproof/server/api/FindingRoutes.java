@@ -42,6 +42,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -58,8 +59,11 @@ final class FindingRoutes {
   private final ReaderSource readers;
   private final ConfigurationSource configuration;
   private final @Nullable Path credentialsDirectory;
+  private final CommandRevisions revisions;
 
-  FindingRoutes(ApiServer.Backend backend, @Nullable Credentials credentials) {
+  FindingRoutes(
+      ApiServer.Backend backend, CommandRevisions revisions, @Nullable Credentials credentials) {
+    this.revisions = revisions;
     configuration = backend.configuration();
     credentialsDirectory = credentials == null ? null : credentials.directory();
     findings =
@@ -101,15 +105,18 @@ final class FindingRoutes {
         Permission.READ);
     routes.get(
         "/findings/{id}",
-        context ->
-            sendPage(
-                // A framing page could trick an administrator into a click on the decision form.
-                context.header("X-Frame-Options", "SAMEORIGIN"),
-                FindingDetailPage.renderPage(
-                    findings.getFinding(context.pathParam("id")),
-                    createCommands(context),
-                    new TraceLinks(configuration.getTraceUrl()),
-                    status.getStatus())),
+        context -> {
+          OptionalLong revision = revisions.findCurrentRevision();
+          sendPage(
+              // A framing page could trick an administrator into a click on the decision form.
+              context.header("X-Frame-Options", "SAMEORIGIN"),
+              FindingDetailPage.renderPage(
+                  findings.getFinding(context.pathParam("id")),
+                  revision,
+                  createCommands(context),
+                  new TraceLinks(configuration.getTraceUrl()),
+                  status.getStatus()));
+        },
         Permission.READ);
     routes.get(
         "/coverage",

@@ -6,6 +6,7 @@ import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.finding.FindingDetail;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.protocol.status.ClusterStatus;
+import io.raceproof.server.api.ApiRequests;
 import io.raceproof.server.rpc.NodeClient;
 import io.raceproof.server.security.Credentials;
 import io.raceproof.server.security.TokenKind;
@@ -66,6 +67,20 @@ final class ApiOptions {
         "findings/" + encodeSegment(id) + suffix,
         null,
         TIMEOUT.plus(FindingDetail.MINIMIZATION_TIMEOUT));
+  }
+
+  /**
+   * Returns the query that makes a command apply at most once, and only if no other has changed its
+   * target from now on. It is empty during an upgrade from an earlier release.
+   */
+  String fetchRevisionQuery() throws IOException {
+    try {
+      Long revision =
+          Json.decodeValue(fetchResource("revision"), ApiRequests.Revision.class).revision();
+      return revision == null ? "" : "?revision=" + revision;
+    } catch (NoSuchElementException earlierRelease) {
+      return "";
+    }
   }
 
   /** {@code path} is relative to {@code /api/v1/}. */

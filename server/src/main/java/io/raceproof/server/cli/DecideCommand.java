@@ -48,14 +48,16 @@ final class DecideCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Decision decision = EnumNames.parseConstant(Decision.class, "decision", answer);
+    String query = api.fetchRevisionQuery();
     if (id.startsWith(OutcomeKey.ID_PREFIX)) {
-      sendDecision(id, decision, "");
+      sendDecision(id, query, decision, "");
       return Main.EXIT_OK;
     }
     String path = "findings/" + ApiOptions.encodeSegment(id);
     for (Finding finding : selectFindings(api.fetchResource(path), decision)) {
       sendDecision(
           Objects.requireNonNull(finding.outcomeId()),
+          query,
           decision,
           ": " + DecisionSection.getQuestion(finding));
     }
@@ -89,11 +91,11 @@ final class DecideCommand implements Callable<Integer> {
         .toList();
   }
 
-  private void sendDecision(String outcomeId, Decision decision, String description)
+  private void sendDecision(String outcomeId, String query, Decision decision, String description)
       throws IOException {
     api.sendRequest(
         "PUT",
-        "decisions/" + ApiOptions.encodeSegment(outcomeId),
+        "decisions/" + ApiOptions.encodeSegment(outcomeId) + query,
         new ApiRequests.DecideOutcome(Json.formatEnum(decision), reason));
     Terminal.printText(outcomeId + " " + Json.formatEnum(decision) + description);
   }

@@ -61,7 +61,11 @@ final class EmittersCommand {
       @Mixin JsonOption json)
       throws IOException {
     printRetired(
-        api.sendRequest("POST", "emitters/retire", new ApiRequests.RetireEmitter(id)), json);
+        api.sendRequest(
+            "POST",
+            "emitters/retire" + api.fetchRevisionQuery(),
+            new ApiRequests.RetireEmitter(id)),
+        json);
   }
 
   @Command(

@@ -37,7 +37,7 @@ final class NodesCommand {
           int timeoutSeconds,
       @Mixin ApiOptions api)
       throws IOException {
-    api.sendRequest("POST", getPath(id) + "/drain", null);
+    api.sendRequest("POST", getPath(id) + "/drain" + api.fetchRevisionQuery(), null);
     Terminal.printProgress("draining " + id);
     AtomicReference<String> problem = new AtomicReference<>();
     if (!Polling.waitUntil(
@@ -56,7 +56,7 @@ final class NodesCommand {
   void undrainNode(
       @Parameters(paramLabel = "ID", description = ID_DESCRIPTION) String id, @Mixin ApiOptions api)
       throws IOException {
-    api.sendRequest("DELETE", getPath(id) + "/drain", null);
+    api.sendRequest("DELETE", getPath(id) + "/drain" + api.fetchRevisionQuery(), null);
     Terminal.printText(id + " is in service.");
   }
 
@@ -68,7 +68,7 @@ final class NodesCommand {
       throws IOException {
     boolean listed = api.fetchStatus().findNode(id).isPresent();
     try {
-      api.sendRequest("DELETE", getPath(id), null, COPY_TIMEOUT);
+      api.sendRequest("DELETE", getPath(id) + api.fetchRevisionQuery(), null, COPY_TIMEOUT);
     } catch (NoSuchElementException e) {
       // An attempt at another address may have removed a listed node, and lost its response.
       if (!listed || api.fetchStatus().findNode(id).isPresent()) {
@@ -85,7 +85,8 @@ final class NodesCommand {
   void promoteNode(
       @Parameters(paramLabel = "ID", description = ID_DESCRIPTION) String id, @Mixin ApiOptions api)
       throws IOException {
-    api.sendRequest("POST", getPath(id) + "/promote", null, COPY_TIMEOUT);
+    api.sendRequest(
+        "POST", getPath(id) + "/promote" + api.fetchRevisionQuery(), null, COPY_TIMEOUT);
     Terminal.printText(id + " is a voting controller.");
   }
 

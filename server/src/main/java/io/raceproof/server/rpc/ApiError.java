@@ -1,5 +1,6 @@
 package io.raceproof.server.rpc;
 
+import io.raceproof.protocol.cluster.StaleCommandException;
 import io.raceproof.protocol.codec.FormatException;
 import io.raceproof.protocol.json.Json;
 import java.io.IOException;
@@ -9,6 +10,9 @@ import java.util.Optional;
 /** The body of an error response, and the mapping between exceptions and HTTP statuses. */
 public record ApiError(String error) {
   public static int getStatus(Exception exception) {
+    if (exception instanceof StaleCommandException) {
+      return 409;
+    }
     if (exception instanceof IllegalArgumentException || exception instanceof FormatException) {
       return 400;
     }
@@ -28,6 +32,7 @@ public record ApiError(String error) {
     switch (status) {
       case 400, 413 -> throw new IllegalArgumentException(message);
       case 404 -> throw new NoSuchElementException(message);
+      case 409 -> throw new StaleCommandException(message);
       default -> throw new IOException(message);
     }
   }

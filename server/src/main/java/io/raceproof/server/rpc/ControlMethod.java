@@ -12,6 +12,7 @@ import io.raceproof.protocol.cluster.FindingStore;
 import io.raceproof.protocol.cluster.NodeRegistry;
 import io.raceproof.protocol.cluster.ReaderRegistry;
 import io.raceproof.protocol.cluster.ReplayQueue;
+import io.raceproof.protocol.cluster.RevisionSource;
 import io.raceproof.protocol.cluster.StatusSource;
 import io.raceproof.protocol.cluster.WebhookState;
 import io.raceproof.protocol.codec.FormatException;
@@ -49,6 +50,7 @@ public record ControlMethod(Method method) {
               NodeRegistry.class,
               ReaderRegistry.class,
               ReplayQueue.class,
+              RevisionSource.class,
               StatusSource.class,
               WebhookState.class)
           .flatMap(type -> Stream.of(type.getMethods()))
@@ -118,7 +120,8 @@ public record ControlMethod(Method method) {
   private Duration getTimeout() {
     return switch (method.getName()) {
       case "sendHeartbeat", "reportNode", "renewLease" -> Duration.ofSeconds(2);
-      case "addController", "removeController" -> Duration.ofMinutes(2);
+      case "addController", "addControllerOnce", "removeController", "removeControllerOnce" ->
+          Duration.ofMinutes(2);
       case "previewProof", "completeJob", "getBundle" -> Duration.ofSeconds(20);
       default -> Duration.ofSeconds(6);
     };

@@ -16,17 +16,22 @@ public final class ErrorPage {
           renderAdvice(
               "Access denied",
               message,
-              "Sign in with any user name, and the content of reader.token from the credentials directory as the password.");
+              "Sign in with any user name, and a token from the credentials directory as the password: reader.token to read, or admin.token to decide.");
       case 404 ->
           renderAdvice(
               "Not found",
               message,
               "The address may be mistyped, or the finding may have been deleted.");
+      case 409 ->
+          renderAdvice(
+              "The decision has changed",
+              message,
+              "Your page was out of date. Go back and reload it to see the current decision.");
       case 503 ->
           renderAdvice(
               "The cluster is unavailable",
               message,
-              "Findings need a running majority of the controllers. Start the stopped nodes, then reload this page.");
+              "Findings need a running majority of the controllers. Start the stopped nodes, then reload this page. A decision that you have just submitted may still apply.");
       default -> renderAdvice("Request failed", message, "The log of this node has the details.");
     };
   }

@@ -22,13 +22,21 @@ import io.raceproof.server.report.ShellCommands;
 import io.raceproof.server.report.TraceLinks;
 import j2html.tags.DomContent;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** One finding, with a link to its bundle and a form for its owner's decision. */
 public final class FindingDetailPage {
   private FindingDetailPage() {}
 
+  /**
+   * {@code revision} precedes {@code detail}, so that the form cannot replace an unseen decision.
+   */
   public static String renderPage(
-      FindingDetail detail, ShellCommands commands, TraceLinks traces, ClusterStatus status) {
+      FindingDetail detail,
+      OptionalLong revision,
+      ShellCommands commands,
+      TraceLinks traces,
+      ClusterStatus status) {
     DomContent download =
         detail.proof() == null
             ? text("")
@@ -51,10 +59,10 @@ public final class FindingDetailPage {
                 .withClasses("tabs", "variants"),
         HtmlRenderer.renderContent(
             FindingReport.createDocument(detail, commands, traces),
-            renderDecisionForm(detail.finding())));
+            renderDecisionForm(detail.finding(), revision)));
   }
 
-  private static DomContent renderDecisionForm(Finding finding) {
+  private static DomContent renderDecisionForm(Finding finding, OptionalLong revision) {
     List<Decision> choices = DecisionSection.listChoices(finding);
     return form()
         // The Enter key in a text field activates a form's first button, which must not decide.
@@ -73,7 +81,12 @@ public final class FindingDetailPage {
                             .withValue(Json.formatEnum(choice))))
         .withId("decision")
         .withMethod("post")
-        .withAction("/findings/" + finding.id() + "/decisions/" + finding.outcomeId());
+        .withAction(
+            "/findings/"
+                + finding.id()
+                + "/decisions/"
+                + finding.outcomeId()
+                + (revision.isPresent() ? "?revision=" + revision.getAsLong() : ""));
   }
 
   private static String formatChoice(Decision choice) {

@@ -16,6 +16,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -188,5 +190,51 @@ class DecisionRoutesTest {
 
   private HttpResponse<String> sendRequest(HttpRequest.Builder request) throws Exception {
     return client.send(request.build(), HttpResponse.BodyHandlers.ofString());
+  }
+
+  @Test
+  void delayedCopyOfACommandDoesNotReplaceALaterDecision() throws Exception {
+    String first = fetchCommandPath();
+    assertThat(putDecision(first, "acceptable")).isEqualTo(204);
+    assertThat(putDecision(first, "acceptable")).isEqualTo(204);
+    assertThat(putDecision(fetchCommandPath(), "bug")).isEqualTo(204);
+    node.close();
+    node = new TestNode(directory, null);
+
+    assertThat(putDecision(first, "acceptable")).isEqualTo(409);
+    assertThat(getState()).isEqualTo(FindingState.CONFIRMED);
+  }
+
+  @Test
+  void outdatedPageDoesNotReplaceADecision() throws Exception {
+    Matcher form =
+        Pattern.compile("action=\"([^\"]*/decisions/[^\"]*)\"")
+            .matcher(getText("/findings/" + anomaly.id()));
+    assertThat(form.find()).isTrue();
+    putDecision("{\"decision\": \"bug\"}");
+
+    HttpResponse<String> response =
+        sendRequest(
+            node.createRequest(form.group(1))
+                .header("Content-Type", "application/x-www-form-urlencoded")
+                .header("Origin", node.url)
+                .POST(HttpRequest.BodyPublishers.ofString("decision=acceptable")));
+
+    assertThat(getState()).isEqualTo(FindingState.CONFIRMED);
+    assertThat(response.statusCode()).isEqualTo(409);
+    assertThat(response.body()).contains("The decision has changed");
+  }
+
+  private String fetchCommandPath() throws Exception {
+    return "/api/v1/decisions/%s?revision=%s"
+        .formatted(
+            anomaly.outcomeId(), Json.MAPPER.readTree(getText("/api/v1/revision")).get("revision"));
+  }
+
+  private int putDecision(String path, String decision) throws Exception {
+    return sendRequest(
+            node.createRequest(path)
+                .PUT(HttpRequest.BodyPublishers.ofString("{\"decision\": \"" + decision + "\"}")))
+        .statusCode();
   }
 }

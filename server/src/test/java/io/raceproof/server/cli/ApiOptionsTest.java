@@ -62,7 +62,9 @@ class ApiOptionsTest {
         exchange -> {
           String body = "title: Raceproof";
           int status = 200;
-          if (exchange.getRequestURI().getPath().endsWith("/status")) {
+          if (exchange.getRequestURI().getPath().endsWith("/revision")) {
+            body = "{\"revision\": 7}";
+          } else if (exchange.getRequestURI().getPath().endsWith("/status")) {
             status = electing.getAndSet(false) ? 503 : 200;
             body =
                 status == 503
