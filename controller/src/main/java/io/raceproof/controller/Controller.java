@@ -24,6 +24,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,7 @@ public final class Controller implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
   private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(200);
+  private static final Duration MERGE_TIMEOUT = Duration.ofSeconds(6);
   private static final Duration BLOB_SCAN_INTERVAL = Duration.ofSeconds(1);
 
   /** A scan reads every blob's id, so each this many jobs add one interval between two scans. */
@@ -52,6 +54,8 @@ public final class Controller implements Closeable {
   private final PeriodicTask maintenance;
   private final PeriodicTask blobMaintenance;
   private final PeriodicTask formatUpgrade;
+  private final ForeignLogMerger merger;
+  private final PeriodicTask mergeTask;
   private @Nullable LeaderServices services;
   private long servicesTerm;
 
@@ -80,6 +84,18 @@ public final class Controller implements Closeable {
             transport,
             state);
     blobs = new ReplicatedBlobStore(localBlobs, new BlobGroup(), transport);
+    merger =
+        new ForeignLogMerger(
+            raft.getForeignLog(), localBlobs, blobs, command -> sendRecords(command, transport));
+    mergeTask =
+        PeriodicTask.start(
+            "foreign-log-merge",
+            MAINTENANCE_INTERVAL,
+            () -> {
+              if (raft.isStateRecovered() && state.hasFormat(5)) {
+                merger.mergeIfPending();
+              }
+            });
     blobMaintenance =
         PeriodicTask.start("blob-maintenance", BLOB_SCAN_INTERVAL, this::maintainBlobs);
     FormatUpgrader upgrader = new FormatUpgrader(raft, state, transport);
@@ -111,9 +127,30 @@ public final class Controller implements Closeable {
     if (method == PeerMethod.GET_FORMAT_VERSION) {
       return Json.encodeValue(ControllerState.FORMAT_VERSION);
     }
+    if (method == PeerMethod.MERGE_RECORDS) {
+      raft.submitCommand(request);
+      return new byte[0];
+    }
     return method.isBlobMethod()
         ? blobs.handleRequest(method, request)
         : raft.handlePeerRequest(method, request);
+  }
+
+  private void sendRecords(byte[] command, PeerTransport transport) throws IOException {
+    List<String> failures = new ArrayList<>();
+    for (Voter voter : raft.getStatus().voters()) {
+      try {
+        if (voter.id().equals(raft.getNodeId())) {
+          raft.submitCommand(command);
+        } else {
+          transport.sendRequest(voter.address(), PeerMethod.MERGE_RECORDS, command, MERGE_TIMEOUT);
+        }
+        return;
+      } catch (IOException e) {
+        failures.add(e.getMessage());
+      }
+    }
+    throw new NoLeaderException(String.join("; ", failures));
   }
 
   /**
@@ -122,6 +159,7 @@ public final class Controller implements Closeable {
    */
   public Optional<String> findRecoveryProblem() {
     return raft.findVotingProblem()
+        .or(merger::findProblem)
         .or(
             () ->
                 raft.isStateRecovered()
@@ -211,6 +249,7 @@ public final class Controller implements Closeable {
 
   @Override
   public void close() throws IOException {
+    mergeTask.close();
     formatUpgrade.close();
     maintenance.close();
     blobMaintenance.close();
@@ -226,7 +265,8 @@ public final class Controller implements Closeable {
 
     @Override
     public boolean isStateRecovered() {
-      return raft.isStateRecovered();
+      // Maintenance would delete the blobs of the records that are yet to be merged.
+      return raft.isStateRecovered() && !raft.getForeignLog().isPending();
     }
 
     @Override

@@ -45,7 +45,9 @@ public final class FormatUpgrader {
             .map(Voter::id)
             .toList();
     if (pendingIds.isEmpty()) {
-      consensus.submitCommand(new StateCommand.UpgradeFormat().encode());
+      consensus.submitCommand(
+          new StateCommand.UpgradeFormat(ControllerState.FORMAT_VERSION, consensus.getFirstTerm())
+              .encode());
       LOG.info(
           "Upgraded the controller state to format version {}", ControllerState.FORMAT_VERSION);
     } else if (!pendingIds.equals(loggedIds)) {

@@ -19,4 +19,9 @@ public interface Consensus {
 
   /** Returns once this node has applied every command committed before the call. */
   void awaitReadIndex() throws IOException;
+
+  /** Returns the term of the log's entry 0, or 0 if it is unknown. */
+  default long getFirstTerm() {
+    return 0;
+  }
 }

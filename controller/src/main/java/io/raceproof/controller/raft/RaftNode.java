@@ -37,6 +37,7 @@ public final class RaftNode implements Consensus, Closeable {
   private final PeerTransport transport;
   private final ReplicatedState state;
   private final FormerVoters formerVoters;
+  private final ForeignLog foreignLog;
   private final PeriodicTask supervisor;
   private final LeaderMonitor monitor = new LeaderMonitor();
   private final PeriodicTask prober;
@@ -56,13 +57,12 @@ public final class RaftNode implements Consensus, Closeable {
     this.transport = diskMonitor.guardTransport(transport);
     this.state = state;
     SingleVoterCheck.checkStoredGroup(settings, transport);
-    if (settings.voters().stream().noneMatch(this::isRecoveredPeer)) {
-      // All voters may be starting from backups, and must not use the abandoned history's terms
-      // again.
-      StorageRepair.raiseTerm(settings.directory());
-    }
+    foreignLog = new ForeignLog(settings.directory());
     formerVoters = new FormerVoters(settings);
-    replica = new Replica(settings, this.transport, state);
+    replica = openNewLog();
+    if (hasForeignGroup()) {
+      replaceForeignLog("--controllers lists none of its voters " + listStoredVoterIds());
+    }
     diskProber =
         PeriodicTask.start(
             "raft-disk-prober",
@@ -81,6 +81,36 @@ public final class RaftNode implements Consensus, Closeable {
               }
             });
     prober = PeriodicTask.start("raft-prober", LeaderMonitor.PROBE_INTERVAL, this::probeVoters);
+  }
+
+  /** Opens the replica at a start, or after its log was replaced. */
+  private Replica openNewLog() throws IOException {
+    // A joining node keeps its term: Ratis ignores a higher one until it needs that node's vote.
+    if (settings.isVoter() && settings.voters().stream().noneMatch(this::isRecoveredPeer)) {
+      // All voters may be starting empty or from backups, and must not use another history's terms.
+      StorageRepair.raiseTerm(settings.directory());
+    }
+    return new Replica(settings, transport, state);
+  }
+
+  private void replaceForeignLog(String reason) throws IOException {
+    if (foreignLog.isPending()) {
+      throw new IOException(
+          "%s is not merged yet, and %s needs a merge too, because %s; move one away"
+              .formatted(foreignLog.getDirectory(), settings.directory(), reason));
+    }
+    replica.close();
+    foreignLog.takeOwnLog(reason);
+    replica = openNewLog();
+  }
+
+  public ForeignLog getForeignLog() {
+    return foreignLog;
+  }
+
+  @Override
+  public long getFirstTerm() {
+    return replica.getFirstTerm();
   }
 
   public byte[] handlePeerRequest(PeerMethod method, byte[] request) throws IOException {
@@ -142,7 +172,6 @@ public final class RaftNode implements Consensus, Closeable {
   /** Returns why this node cannot count toward a majority, apart from its recovery. */
   public Optional<String> findVotingProblem() {
     return findDiskProblem()
-        .or(this::findForeignGroup)
         .or(
             () ->
                 isRestoredWithoutVote()
@@ -156,10 +185,7 @@ public final class RaftNode implements Consensus, Closeable {
    */
   public boolean isRestoredWithoutVote() {
     List<String> storedIds = listStoredVoterIds();
-    return settings.isVoter()
-        && !storedIds.isEmpty()
-        && !storedIds.contains(settings.nodeId())
-        && findForeignGroup().isEmpty();
+    return settings.isVoter() && !storedIds.isEmpty() && !storedIds.contains(settings.nodeId());
   }
 
   /** Returns how many snapshots and log segments this process has found corrupt. */
@@ -178,15 +204,11 @@ public final class RaftNode implements Consensus, Closeable {
         : current.getStatus().voters().stream().map(Voter::id).toList();
   }
 
-  private Optional<String> findForeignGroup() {
+  private boolean hasForeignGroup() {
     List<String> storedIds = listStoredVoterIds();
-    return storedIds.isEmpty()
-            || storedIds.contains(settings.nodeId())
-            || settings.voters().stream().map(Voter::id).anyMatch(storedIds::contains)
-        ? Optional.empty()
-        : Optional.of(
-            "the voters in the log are %s, and --controllers lists none of them; restore a backup under its ids, with --id and --controllers ID=HOST"
-                .formatted(storedIds));
+    return !storedIds.isEmpty()
+        && !storedIds.contains(settings.nodeId())
+        && settings.voters().stream().map(Voter::id).noneMatch(storedIds::contains);
   }
 
   /** Changes the group's members. A new voter must be running; it catches up before it votes. */
@@ -204,10 +226,6 @@ public final class RaftNode implements Consensus, Closeable {
 
   /** Recovers from the reachable voters alone, losing entries that only the others hold. */
   public void overrideRecovery() {
-    Optional<String> problem = findForeignGroup();
-    if (problem.isPresent()) {
-      throw new IllegalArgumentException(problem.get());
-    }
     LOG.warn("An operator overrode the recovery quorum of {}", settings.nodeId());
     replica.getGate().overrideQuorum();
   }
@@ -228,6 +246,10 @@ public final class RaftNode implements Consensus, Closeable {
 
       List<VoterStatus> peers = fetchPeerStatuses();
 
+      if (peers.stream().anyMatch(replica.getStatus()::yieldsToHistoryOf)) {
+        replaceForeignLog("the other controllers have another history");
+        return;
+      }
       if (hasForeignSnapshot(peers)) {
         replica.close();
         StorageRepair.setLogAside(settings.directory(), "the leader's history lacks its snapshot");

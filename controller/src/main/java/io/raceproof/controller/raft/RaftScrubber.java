@@ -36,7 +36,7 @@ final class RaftScrubber {
   private static final Logger LOG = LoggerFactory.getLogger(RaftScrubber.class);
   private static final String OPEN_SEGMENT_PREFIX = "log_inprogress_";
   private static final long BYTES_PER_SECOND = 2 << 20;
-  private static final SizeInBytes MAX_ENTRY_SIZE =
+  static final SizeInBytes MAX_ENTRY_SIZE =
       SizeInBytes.valueOf(2L * RaftSettings.MAX_COMMAND_BYTES);
 
   private final Duration minPassInterval;
@@ -137,10 +137,8 @@ final class RaftScrubber {
   }
 
   /** Omits empty files, because Ratis deletes an empty open segment when it matches its name. */
-  private static List<LogSegmentPath> listSegments(RaftServer.Division division)
-      throws IOException {
-    try (Stream<Path> files =
-        Files.list(division.getRaftStorage().getStorageDir().getCurrentDir().toPath())) {
+  static List<LogSegmentPath> listSegments(Path logDirectory) throws IOException {
+    try (Stream<Path> files = Files.list(logDirectory)) {
       return files
           .filter(file -> file.toFile().length() > 0)
           .flatMap(file -> Stream.ofNullable(LogSegmentPath.matchLogSegment(file)))
@@ -155,7 +153,8 @@ final class RaftScrubber {
     long flushIndex = division.getRaftLog().getFlushIndex();
     AtomicLong lastIndex = new AtomicLong(-1);
     Path lastFile = null;
-    for (LogSegmentPath segment : listSegments(division)) {
+    for (LogSegmentPath segment :
+        listSegments(division.getRaftStorage().getStorageDir().getCurrentDir().toPath())) {
       lastFile = segment.getPath();
       try {
         byteCount += Files.size(lastFile);

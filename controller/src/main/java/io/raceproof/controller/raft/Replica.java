@@ -43,7 +43,7 @@ import org.apache.ratis.util.ProtoUtils;
  * RecoveryGate}. Thread-safe.
  */
 final class Replica implements Closeable {
-  private static final RaftGroupId GROUP_ID =
+  static final RaftGroupId GROUP_ID =
       RaftGroupId.valueOf(UUID.nameUUIDFromBytes("raceproof".getBytes(UTF_8)));
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration ADMIN_TIMEOUT = Duration.ofMinutes(2);
@@ -54,6 +54,7 @@ final class Replica implements Closeable {
   private final AtomicLong callIds = new AtomicLong();
   private final RecoveryGate gate;
 
+  private final ReplicatedState state;
   private final TransportRpc rpc;
   private final StateMachineAdapter stateMachine;
   private final RaftServer server;
@@ -63,6 +64,7 @@ final class Replica implements Closeable {
 
   Replica(RaftSettings settings, PeerTransport transport, ReplicatedState state)
       throws IOException {
+    this.state = state;
     StorageRepair.repairEmptyFiles(settings.directory());
     LogGap.detachUnusableLog(settings);
     ElectionDeadline elections = new ElectionDeadline(settings.electionTimeout(), System::nanoTime);
@@ -156,8 +158,15 @@ final class Replica implements Closeable {
         gate.isRecovered(),
         info.isLeader(),
         info.getCurrentTerm(),
+        getFirstTerm(),
         LogPosition.of(last.getTerm(), last.getIndex()),
         voters);
+  }
+
+  long getFirstTerm() {
+    long storedTerm = state.getFirstTerm();
+    TermIndex first = storedTerm == 0 ? division.getRaftLog().getTermIndex(0) : null;
+    return first == null ? storedTerm : first.getTerm();
   }
 
   boolean isLeader() {

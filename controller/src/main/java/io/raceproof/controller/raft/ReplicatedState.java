@@ -28,4 +28,9 @@ public interface ReplicatedState {
   default boolean takeErasureRequest() {
     return false;
   }
+
+  /** Returns the term of entry 0 if a command has stored it, and otherwise 0. Thread-safe. */
+  default long getFirstTerm() {
+    return 0;
+  }
 }

@@ -32,24 +32,41 @@ final class StorageRepair {
     }
   }
 
-  /** Raises the stored term to the Unix time in milliseconds, which no earlier history has used. */
+  /**
+   * Raises the stored term to the Unix time in milliseconds, which no earlier history has used. An
+   * empty disk needs that too, or Raft would take a backup's entries for those of the new log.
+   */
   static void raiseTerm(Path directory) throws IOException {
-    Path file = findFile(directory, "raft-meta").orElse(null);
-    if (file != null) {
-      Properties stored = new Properties();
+    Path file = getGroupDirectory(directory).resolve("current/raft-meta");
+    Properties stored = new Properties();
+    if (Files.exists(file)) {
       try (InputStream input = Files.newInputStream(file)) {
         stored.load(input);
       }
-      long term = System.currentTimeMillis();
-      if (term > Long.parseLong(stored.getProperty("term", "0"))) {
-        writeTerm(file, term);
-      }
     }
+    long term = System.currentTimeMillis();
+    if (term > Long.parseLong(stored.getProperty("term", "0"))) {
+      Files.createDirectories(file.resolveSibling(""));
+      writeTerm(file, term);
+    }
+  }
+
+  /** Returns the directory in which Ratis keeps {@code current} and {@code sm}. */
+  static Path getGroupDirectory(Path directory) {
+    return directory.resolve(Replica.GROUP_ID.getUuid().toString());
   }
 
   /** Moves the log in {@code directory} to {@code NAME.stale}, so that the voter starts empty. */
   static void setLogAside(Path directory, String reason) throws IOException {
-    Path target = directory.resolveSibling(directory.getFileName() + ".stale");
+    moveLog(directory, getStaleDirectory(directory), reason);
+  }
+
+  static Path getStaleDirectory(Path directory) {
+    return directory.resolveSibling(directory.getFileName() + ".stale");
+  }
+
+  /** Replaces {@code target} by {@code directory}. */
+  static void moveLog(Path directory, Path target, String reason) throws IOException {
     LOG.warn("Moving the log in {} to {}: {}", directory, target, reason);
     if (Files.exists(target)) {
       Directories.deleteTree(target);
@@ -62,6 +79,7 @@ final class StorageRepair {
     Files.writeString(
         file,
         "term=" + term + "\nvotedFor=\n",
+        StandardOpenOption.CREATE,
         StandardOpenOption.TRUNCATE_EXISTING,
         StandardOpenOption.SYNC);
   }

@@ -10,6 +10,7 @@ import java.util.List;
  *
  * @param recovered whether the log is known to hold every entry that this voter acknowledged before
  *     its last start
+ * @param firstTerm the term of entry 0, which identifies the log's history; 0 if it is unknown
  * @param voters the group according to this controller's log
  */
 public record VoterStatus(
@@ -17,6 +18,7 @@ public record VoterStatus(
     boolean recovered,
     boolean leader,
     long term,
+    long firstTerm,
     LogPosition lastEntry,
     List<Voter> voters) {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
@@ -25,5 +27,18 @@ public record VoterStatus(
     return Json.decodeValue(
         transport.sendRequest(address, PeerMethod.GET_VOTER_STATUS, new byte[0], REQUEST_TIMEOUT),
         VoterStatus.class);
+  }
+
+  /**
+   * Whether this log shares no entry with that of {@code peer}, and the group will continue the
+   * peer's. A log with a committed entry never yields to another of its own history.
+   */
+  boolean yieldsToHistoryOf(VoterStatus peer) {
+    return !lastEntry.equals(LogPosition.EMPTY)
+        && !peer.lastEntry.equals(LogPosition.EMPTY)
+        && (peer.leader || lastEntry.isBehind(peer.lastEntry))
+        && ((firstTerm != 0 && peer.firstTerm != 0 && firstTerm != peer.firstTerm)
+            || lastEntry.term() < peer.firstTerm
+            || peer.lastEntry.term() < firstTerm);
   }
 }

@@ -44,7 +44,7 @@ public final class ControllerState implements ReplicatedState {
   private final ReentrantLock lock = new ReentrantLock(/* fair= */ true);
   private final StateMigration migration;
   private final AtomicBoolean erasureRequested = new AtomicBoolean();
-  private Tables tables = Tables.createEmpty();
+  private volatile Tables tables = Tables.createEmpty();
   private long userCommandCount;
   private volatile int formatVersion = INITIAL_FORMAT_VERSION;
 
@@ -56,7 +56,8 @@ public final class ControllerState implements ReplicatedState {
       ReportTable reports,
       DeletionTable deletions,
       DecisionTable decisions,
-      RevisionTable revisions) {
+      RevisionTable revisions,
+      long firstTerm) {
     /** The snapshots of earlier releases lack some of the last three tables. */
     Tables {
       deletions = Objects.requireNonNullElseGet(deletions, DeletionTable::new);
@@ -73,7 +74,13 @@ public final class ControllerState implements ReplicatedState {
           new ReportTable(),
           new DeletionTable(),
           new DecisionTable(),
-          new RevisionTable());
+          new RevisionTable(),
+          0);
+    }
+
+    Tables withFirstTerm(long term) {
+      return new Tables(
+          membership, roster, signatures, jobs, reports, deletions, decisions, revisions, term);
     }
 
     /** The jobs are most of a large state, and immutable, so they come last and from a copy. */
@@ -86,6 +93,7 @@ public final class ControllerState implements ReplicatedState {
       json.writePOJOField("deletions", deletions);
       json.writePOJOField("decisions", decisions);
       json.writePOJOField("revisions", revisions);
+      json.writeNumberField("first_term", firstTerm);
       JobTable copiedJobs = jobs.copyTable();
       resumeCommands.run();
       json.writePOJOField("jobs", copiedJobs);
@@ -145,6 +153,11 @@ public final class ControllerState implements ReplicatedState {
   }
 
   @Override
+  public long getFirstTerm() {
+    return tables.firstTerm();
+  }
+
+  @Override
   public boolean takeErasureRequest() {
     return erasureRequested.getAndSet(false);
   }
@@ -162,11 +175,7 @@ public final class ControllerState implements ReplicatedState {
                       history
                           .listKeptCandidates()
                           .forEach(kept -> ids.add(kept.job().candidate())));
-          for (Report report : getReports().listReports()) {
-            ids.add(report.getProof().candidate());
-            ids.add(report.getProof().proof());
-            report.findRecheck().ifPresent(recheck -> ids.add(recheck.job().candidate()));
-          }
+          getReports().listReports().forEach(report -> ids.addAll(report.listBlobIds()));
         });
     return new HashSet<>(ids);
   }
@@ -190,14 +199,15 @@ public final class ControllerState implements ReplicatedState {
     runLocked(() -> applyTransition(StateMigration.omitLaterFields(command, formatVersion)));
   }
 
-  /** Counts the decisions and deletions that this process has applied. Not replicated. */
+  /** Counts the decisions, deletions and merges that this process has applied. Not replicated. */
   public long countUserCommands() {
     return userCommandCount;
   }
 
   private void applyTransition(StateCommand command) {
     if (command instanceof StateCommand.SaveDecision
-        || command instanceof StateCommand.DeleteFinding) {
+        || command instanceof StateCommand.DeleteFinding
+        || command instanceof StateCommand.MergeRecord) {
       userCommandCount++;
     }
     ReplayTransitions replays = new ReplayTransitions(this);
@@ -266,6 +276,11 @@ public final class ControllerState implements ReplicatedState {
       batch.commands().forEach(this::applyTransition);
     } else if (command instanceof StateCommand.UpgradeFormat upgrade) {
       upgradeFormat(upgrade.version());
+      if (getFirstTerm() == 0) {
+        tables = tables.withFirstTerm(upgrade.firstTerm());
+      }
+    } else if (command instanceof StateCommand.MergeRecord merge) {
+      new MergeTransitions(this).mergeRecord(merge);
     } else {
       throw new IllegalStateException("no transition for " + command.getClass());
     }

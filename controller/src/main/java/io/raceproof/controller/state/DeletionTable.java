@@ -31,6 +31,10 @@ public final class DeletionTable {
     return ids.stream().anyMatch(id -> end.isBefore(deletionTimes.getOrDefault(id, Instant.MIN)));
   }
 
+  boolean hasDeletion(String id) {
+    return deletionTimes.containsKey(id);
+  }
+
   /** Whether the API request with {@code requestHash} has deleted its finding. */
   public boolean hasRequest(long requestHash) {
     return deletionTimes.containsKey(REQUEST_PREFIX + requestHash);

@@ -66,9 +66,13 @@ public record Job(
   }
 
   Job withGroupId(String replacement) {
+    return withIds(id, replacement);
+  }
+
+  Job withIds(long newId, String newGroupId) {
     return new Job(
-        id,
-        replacement,
+        newId,
+        newGroupId,
         priority,
         witness,
         candidate,

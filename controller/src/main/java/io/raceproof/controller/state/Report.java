@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.raceproof.controller.blob.BlobId;
 import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.finding.Assessment;
@@ -255,6 +256,29 @@ public final class Report {
 
   public ProofSummary getProof() {
     return proof;
+  }
+
+  public List<BlobId> listBlobIds() {
+    return Stream.concat(
+            Stream.of(proof.candidate(), proof.proof()),
+            findRecheck().map(pending -> pending.job().candidate()).stream())
+        .toList();
+  }
+
+  /** Whether {@code other}, a report of another history, stands for the same outcome and lines. */
+  boolean isSameVariant(Report other) {
+    return proof.isSameVariant(other.proof)
+        && (linesHash == null
+            || other.linesHash == null
+            || linesHash.equals(other.linesHash)
+            || !buildFingerprints.equals(other.buildFingerprints));
+  }
+
+  /** Returns a copy that is the report {@code newId} of the group {@code newGroupId}. */
+  Report copyAs(String newId, String newGroupId) {
+    ObjectNode fields = Json.MAPPER.valueToTree(this);
+    fields.put("id", newId).put("group_id", newId.equals(newGroupId) ? null : newGroupId);
+    return Json.decodeValue(Json.encodeValue(fields), Report.class);
   }
 
   /** Returns the hashes of proofs that {@link #addProof} would not store. */

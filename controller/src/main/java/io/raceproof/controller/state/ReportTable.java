@@ -107,10 +107,35 @@ public final class ReportTable {
   }
 
   private Report addReport(String id, Report.ProofSummary proof) {
-    Report report = new Report(id, proof);
-    reports.put(id, report);
-    reportIdsByCause.put(id, id);
+    return addReport(new Report(id, proof));
+  }
+
+  private Report addReport(Report report) {
+    reports.put(report.getId(), report);
+    reportIdsByCause.put(report.getId(), report.getId());
     return report;
+  }
+
+  /** Adds a report of another history, unless this one has its variant. */
+  void addForeignReport(Report foreign) {
+    String groupId =
+        findReport(foreign.getGroupId())
+            .or(() -> findGroupStart(foreign.getProof()))
+            .orElse(foreign)
+            .getGroupId();
+    List<Report> group = listGroup(groupId);
+    if (group.size() < MAX_GROUP_SIZE && group.stream().noneMatch(foreign::isSameVariant)) {
+      addReport(
+          foreign.copyAs(group.isEmpty() ? groupId : groupId + "-" + (group.size() + 1), groupId));
+    }
+  }
+
+  /** Finds the report of the variant of {@code proof}, and prefers one that shows it. */
+  Optional<Report> findVariant(Report.ProofSummary proof) {
+    return findGroupStart(proof).stream()
+        .flatMap(first -> listGroup(first.getId()).stream())
+        .filter(report -> report.getProof().isSameVariant(proof))
+        .min(Comparator.comparing(report -> !report.getProof().equals(proof)));
   }
 
   /** Returns the reports that share a root cause with {@code proof}, oldest first. */
@@ -146,7 +171,7 @@ public final class ReportTable {
     reportIdsByCause.values().removeIf(report.getId()::equals);
   }
 
-  private static List<String> listCauseIds(Report.ProofSummary proof) {
+  static List<String> listCauseIds(Report.ProofSummary proof) {
     return proof.listCauses().stream().map(ReportTable::hashCause).toList();
   }
 

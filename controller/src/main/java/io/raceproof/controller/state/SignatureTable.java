@@ -102,6 +102,13 @@ public final class SignatureTable {
     return history;
   }
 
+  /** Stores a history whose id is new. */
+  void addHistory(SignatureHistory history) {
+    histories.put(history.getId(), history);
+    totalClassCount += history.countTestedClasses();
+    keptBytes += history.getKeptCandidates().countBytes();
+  }
+
   void updateHistory(SignatureHistory history, Runnable update) {
     totalClassCount -= history.countTestedClasses();
     keptBytes -= history.getKeptCandidates().countBytes();

@@ -57,6 +57,9 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = StateCommand.SaveDecision.class, name = "save_decision"),
   @JsonSubTypes.Type(value = StateCommand.UpdateRechecks.class, name = "update_rechecks"),
   @JsonSubTypes.Type(value = StateCommand.ApplyOnce.class, name = "apply_once"),
+  @JsonSubTypes.Type(value = StateCommand.MergeDecision.class, name = "merge_decision"),
+  @JsonSubTypes.Type(value = StateCommand.MergeReport.class, name = "merge_report"),
+  @JsonSubTypes.Type(value = StateCommand.MergeSignature.class, name = "merge_signature"),
   @JsonSubTypes.Type(value = StateCommand.ApplyBatch.class, name = "apply_batch"),
   @JsonSubTypes.Type(value = StateCommand.UpgradeFormat.class, name = "upgrade_format"),
   @JsonSubTypes.Type(value = StateCommand.MarkAnnounced.class, name = "mark_announced")
@@ -204,15 +207,34 @@ public sealed interface StateCommand {
   record ApplyOnce(RevisionTable.Request request, List<StateCommand> commands, Instant at)
       implements StateCommand {}
 
-  /** Enables {@code version}. A replica of an earlier release stops at its version byte. */
-  record UpgradeFormat(int version) implements StateCommand {
+  /** A record of another history, which replaces none of this one. Needs format 5. */
+  sealed interface MergeRecord extends StateCommand {}
+
+  record MergeDecision(OutcomeDecision decision) implements MergeRecord {}
+
+  record MergeReport(Report report) implements MergeRecord {}
+
+  /** {@code reportProof} is that of the signature's report, whose id may differ in this history. */
+  record MergeSignature(
+      SignatureHistory history,
+      Report.@Nullable ProofSummary reportProof,
+      List<Job> jobs,
+      Instant at)
+      implements MergeRecord {}
+
+  /**
+   * Enables {@code version}. A replica of an earlier release stops at its version byte.
+   *
+   * @param firstTerm that of the log's entry 0, which snapshots keep from format 5 on
+   */
+  record UpgradeFormat(int version, long firstTerm) implements StateCommand {
     /** The entries of format 3 have no {@code version}. */
     public UpgradeFormat {
       version = version == 0 ? 3 : version;
     }
 
     public UpgradeFormat() {
-      this(ControllerState.FORMAT_VERSION);
+      this(ControllerState.FORMAT_VERSION, 0);
     }
   }
 

@@ -66,7 +66,7 @@ class ReplicatedBlobStoreTest {
 
     @Override
     public VoterStatus getStatus() {
-      return new VoterStatus(id, true, id.equals("a"), 1, new LogPosition(1, 1), VOTERS);
+      return new VoterStatus(id, true, id.equals("a"), 1, 0, new LogPosition(1, 1), VOTERS);
     }
 
     @Override

@@ -17,8 +17,8 @@ class RecoveryGateTest {
       Stream.of("a", "b", "c", "d", "e").map(id -> new Voter(id, id)).toList();
   private static final LogPosition NEWEST = new LogPosition(7, 100);
   private static final VoterStatus EMPTY_LOCAL =
-      new VoterStatus("a", false, false, 0, LogPosition.EMPTY, VOTERS);
-  private static final VoterStatus LEADER = new VoterStatus("b", true, true, 7, NEWEST, VOTERS);
+      new VoterStatus("a", false, false, 0, 0, LogPosition.EMPTY, VOTERS);
+  private static final VoterStatus LEADER = new VoterStatus("b", true, true, 7, 0, NEWEST, VOTERS);
 
   private final RecoveryGate gate = new RecoveryGate("a", () -> true);
 
@@ -49,14 +49,14 @@ class RecoveryGateTest {
     gate.updateFloor(
         EMPTY_LOCAL,
         List.of(
-            LEADER, createFollower("c"), new VoterStatus("d", false, false, 7, NEWEST, VOTERS)));
+            LEADER, createFollower("c"), new VoterStatus("d", false, false, 7, 0, NEWEST, VOTERS)));
 
     assertThatThrownBy(() -> gate.checkLeader(7)).hasMessageContaining("waiting to compare logs");
   }
 
   @Test
   void appendedLogIsNotYetAnAppliedState() {
-    VoterStatus caughtUp = new VoterStatus("a", false, false, 7, NEWEST, VOTERS);
+    VoterStatus caughtUp = new VoterStatus("a", false, false, 7, 0, NEWEST, VOTERS);
     assertThat(gate.isFloorApplied(NEWEST)).isFalse();
     gate.updateFloor(caughtUp, List.of(LEADER, createFollower("c"), createFollower("d")));
     assertThat(gate.isRecovered()).isTrue();
@@ -100,7 +100,7 @@ class RecoveryGateTest {
     LogPosition backupEnd = new LogPosition(2, 10);
     List<VoterStatus> restored =
         Stream.of("a", "b", "c")
-            .map(id -> new VoterStatus(id, false, false, 2, backupEnd, formerGroup))
+            .map(id -> new VoterStatus(id, false, false, 2, 0, backupEnd, formerGroup))
             .toList();
     gate.expectPeers(Set.of("b", "c", "d", "e"));
 
@@ -110,6 +110,6 @@ class RecoveryGateTest {
   }
 
   private static VoterStatus createFollower(String id) {
-    return new VoterStatus(id, true, false, 7, new LogPosition(7, 99), VOTERS);
+    return new VoterStatus(id, true, false, 7, 0, new LogPosition(7, 99), VOTERS);
   }
 }

@@ -1,7 +1,6 @@
 package io.raceproof.controller.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
@@ -60,21 +59,6 @@ class SingleVoterCheckTest {
 
       assertThat(directory.resolve("a.stale")).isDirectory();
       cluster.waitForCommands(IntStream.range(0, 10), "a");
-    }
-  }
-
-  @Test
-  void backupUnderOtherIdsNamesItsVoters(@TempDir Path directory) throws IOException {
-    try (RaftCluster cluster = new RaftCluster(directory, "a")) {
-      cluster.commitRange(0, 1);
-      cluster.stopNodes("a");
-      Files.move(directory.resolve("a"), directory.resolve("d"));
-
-      cluster.startNode("d", "d", List.of(new Voter("d", "d")));
-
-      assertThatIllegalArgumentException()
-          .isThrownBy(cluster.getNode("d")::overrideRecovery)
-          .withMessageContaining("the voters in the log are [a]");
     }
   }
 }

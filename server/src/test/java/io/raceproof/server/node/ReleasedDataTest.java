@@ -26,7 +26,7 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Opens the directory of a controller of release 79ac6e69, with a report, a deleted report and a
@@ -37,10 +37,11 @@ class ReleasedDataTest {
   @TempDir private Path directory;
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void version2StateKeepsItsFindingsBundleAndJob(boolean withSnapshot) throws IOException {
+  @CsvSource({"true, node", "false, node", "true, renamed", "false, renamed"})
+  void version2StateKeepsItsFindingsBundleAndJob(boolean withSnapshot, String nodeId)
+      throws IOException {
     extractArchive(withSnapshot);
-    try (Controller controller = startController()) {
+    try (Controller controller = startController(nodeId)) {
       await()
           .atMost(TestNode.TIMEOUT)
           .until(() -> controller.isLeader() && controller.findRecoveryProblem().isEmpty());
@@ -61,10 +62,10 @@ class ReleasedDataTest {
     assertThat(directory).isDirectoryRecursivelyContaining("glob:**/sm/snapshot.*");
   }
 
-  private Controller startController() throws IOException {
+  private Controller startController(String nodeId) throws IOException {
     return new Controller(
         new Controller.Options(
-            "node", List.of(new Voter("node", "node")), directory.resolve("data/controller")),
+            nodeId, List.of(new Voter(nodeId, "node")), directory.resolve("data/controller")),
         (address, method, request, timeout) -> {
           throw new ConnectException("the only voter sent " + method + " to " + address);
         },

@@ -1,0 +1,148 @@
+package io.raceproof.controller;
+
+import io.raceproof.controller.blob.BlobId;
+import io.raceproof.controller.blob.BlobStore;
+import io.raceproof.controller.raft.ForeignLog;
+import io.raceproof.controller.state.ControllerState;
+import io.raceproof.controller.state.Job;
+import io.raceproof.controller.state.KeptCandidate;
+import io.raceproof.controller.state.Report;
+import io.raceproof.controller.state.SignatureHistory;
+import io.raceproof.controller.state.StateCommand;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sends the decisions, findings and queued candidates of a {@link ForeignLog} to the leader. One
+ * thread merges, and any thread may ask for the problem.
+ */
+final class ForeignLogMerger {
+  private static final Logger LOG = LoggerFactory.getLogger(ForeignLogMerger.class);
+
+  /** A batch must be committed before the other controllers delete its unreferenced blobs. */
+  private static final int MAX_BATCH_BLOB_COUNT = 64;
+
+  private static final int MAX_BATCH_BYTES = 1 << 20;
+
+  private final ForeignLog log;
+  private final BlobStore localBlobs;
+  private final BlobStore replicatedBlobs;
+  private final CommandSink leader;
+  private volatile String lastFailure = "";
+
+  /** The records that are not committed yet, or null before the log has been read. */
+  private @Nullable List<Entry> remaining;
+
+  /** Commits an encoded command on the leader. */
+  interface CommandSink {
+    void submitCommand(byte[] command) throws IOException;
+  }
+
+  private record Entry(StateCommand.MergeRecord command, List<BlobId> blobIds) {}
+
+  ForeignLogMerger(
+      ForeignLog log, BlobStore localBlobs, BlobStore replicatedBlobs, CommandSink leader) {
+    this.log = log;
+    this.localBlobs = localBlobs;
+    this.replicatedBlobs = replicatedBlobs;
+    this.leader = leader;
+  }
+
+  Optional<String> findProblem() {
+    return log.isPending()
+        ? Optional.of(
+            "it has not merged the records in " + log.getDirectory() + " yet" + lastFailure)
+        : Optional.empty();
+  }
+
+  /** Continues after the last committed batch. */
+  void mergeIfPending() throws IOException {
+    if (!log.isPending()) {
+      return;
+    }
+    try {
+      if (remaining == null) {
+        remaining = readEntries();
+      }
+      while (!remaining.isEmpty()) {
+        remaining = remaining.subList(commitBatch(remaining), remaining.size());
+      }
+    } catch (IOException | RuntimeException e) {
+      lastFailure = ": " + e.getMessage();
+      throw e;
+    }
+    remaining = null;
+    log.markMerged();
+  }
+
+  private List<Entry> readEntries() throws IOException {
+    ControllerState state = new ControllerState(localBlobs);
+    log.loadState(state);
+    state.applyCommand(new StateCommand.UpgradeFormat().encode());
+    List<Entry> entries = new ArrayList<>();
+    // A report must not be posted before the decision that accepts it.
+    state
+        .getDecisions()
+        .listDecisions()
+        .forEach(
+            decision ->
+                entries.add(new Entry(new StateCommand.MergeDecision(decision), List.of())));
+    for (Report report : state.getReports().listReports()) {
+      entries.add(new Entry(new StateCommand.MergeReport(report), report.listBlobIds()));
+    }
+    Instant now = Instant.now();
+    for (SignatureHistory history : state.getSignatures().listHistories()) {
+      List<Job> jobs = state.getJobs().listGroupJobs(history.getId());
+      Report.ProofSummary proof =
+          history.findReport(state.getReports()).map(Report::getProof).orElse(null);
+      entries.add(
+          new Entry(
+              new StateCommand.MergeSignature(history, proof, jobs, now),
+              Stream.concat(
+                      jobs.stream(), history.listKeptCandidates().stream().map(KeptCandidate::job))
+                  .map(Job::candidate)
+                  .toList()));
+    }
+    return entries;
+  }
+
+  /** Commits a prefix of {@code entries}, and returns its length. */
+  private int commitBatch(List<Entry> entries) throws IOException {
+    List<byte[]> commands = new ArrayList<>();
+    int byteCount = 0;
+    int blobCount = 0;
+    while (commands.size() < entries.size()
+        && byteCount < MAX_BATCH_BYTES
+        && blobCount < MAX_BATCH_BLOB_COUNT) {
+      Entry entry = entries.get(commands.size());
+      for (BlobId id : entry.blobIds()) {
+        replicateBlob(id);
+      }
+      byte[] command = entry.command().encode();
+      commands.add(command);
+      byteCount += command.length;
+      blobCount += entry.blobIds().size();
+    }
+    leader.submitCommand(StateCommand.encodeBatch(commands));
+    return commands.size();
+  }
+
+  /** The leader treats a record without its blob as it does after any other restore. */
+  private void replicateBlob(BlobId id) throws IOException {
+    byte[] content;
+    try {
+      content = localBlobs.readBlob(id);
+    } catch (IOException e) {
+      LOG.warn("The backup in {} lacks blob {}: {}", log.getDirectory(), id, e.getMessage());
+      return;
+    }
+    replicatedBlobs.storeBlob(content);
+  }
+}

@@ -1,0 +1,64 @@
+package io.raceproof.controller.state;
+
+import io.raceproof.protocol.finding.OutcomeDecision;
+import java.util.Optional;
+
+/**
+ * Adds the records of another history. What this one has decided, undone or deleted stays so, and a
+ * repeated merge adds nothing.
+ */
+final class MergeTransitions {
+  private final ControllerState state;
+
+  MergeTransitions(ControllerState state) {
+    this.state = state;
+  }
+
+  void mergeRecord(StateCommand.MergeRecord record) {
+    if (record instanceof StateCommand.MergeDecision merge) {
+      mergeDecision(merge.decision());
+    } else if (record instanceof StateCommand.MergeReport merge) {
+      if (!isDeleted(merge.report().getProof())) {
+        state.getReports().addForeignReport(merge.report());
+      }
+    } else {
+      mergeSignature((StateCommand.MergeSignature) record);
+    }
+  }
+
+  private void mergeDecision(OutcomeDecision decision) {
+    String outcomeId = decision.outcomeKey().getId();
+    if (state.getDecisions().findDecision(outcomeId).isEmpty()
+        && !state.getRevisions().hasTarget(RevisionTable.formatOutcomeTarget(outcomeId))) {
+      state.getDecisions().saveDecision(decision);
+    }
+  }
+
+  private boolean isDeleted(Report.ProofSummary proof) {
+    return state.getDeletions().precedesDeletion(proof.witness(), ReportTable.listCauseIds(proof));
+  }
+
+  private void mergeSignature(StateCommand.MergeSignature merge) {
+    String id = merge.history().getId();
+    Optional<Report> report =
+        Optional.ofNullable(merge.reportProof()).flatMap(state.getReports()::findVariant);
+    if (state.getDeletions().hasDeletion(id) || (merge.reportProof() != null && report.isEmpty())) {
+      return;
+    }
+    SignatureTable signatures = state.getSignatures();
+    SignatureHistory known = signatures.findHistory(id).orElse(null);
+    if (known == null) {
+      signatures.addHistory(merge.history());
+      report.ifPresent(merge.history()::attachReport);
+    }
+    JobTable jobs = state.getJobs();
+    for (Job job : merge.jobs()) {
+      if (known == null
+          || (known.getClassHistory(job.witness()).isUntested()
+              && jobs.countClassJobs(id, job.witnessClass()) == 0)) {
+        jobs.addJob(job.withIds(jobs.allocateJobId(merge.at()), id));
+      }
+    }
+    signatures.evictByState(jobs, merge.at());
+  }
+}
