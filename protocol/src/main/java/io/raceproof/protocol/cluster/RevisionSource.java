@@ -12,6 +12,8 @@ public interface RevisionSource {
   long UNCONDITIONAL = Long.MAX_VALUE;
 
   /**
+   * The leader's answer.
+   *
    * @param revision that of the latest command
    * @param clusterMillis the leader's time. A command's revision is at least its time
    */
