@@ -13,7 +13,7 @@ import java.util.stream.Stream;
  * @param shape the kinds of all lasting differences from the references, in snake_case
  * @param keyPattern the contested key as a glob, such as {@code stock:*}
  * @param field the fields or columns that differ; empty for the whole value
- * @param endpoints as {@link Proof#listEndpoints} returns them
+ * @param endpoints as {@link Proof#listOutcomeEndpoints} returns them
  */
 public record OutcomeKey(String shape, String keyPattern, String field, List<String> endpoints) {
   public static final String ID_PREFIX = "oc-";

@@ -3,11 +3,13 @@ package io.raceproof.protocol.finding;
 import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Origin;
+import io.raceproof.protocol.event.Site;
 import io.raceproof.protocol.event.StartupCalls;
 import io.raceproof.protocol.witness.ReaderExamples;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -203,22 +205,53 @@ public record Proof(
         assessment);
   }
 
-  /** Returns the actors' distinct endpoints, each after its service, in alphabetical order. */
+  /**
+   * Returns the actors' distinct endpoints, each after its service, in alphabetical order. If an
+   * actor's own service only forwards its request, the endpoint is that of its first step.
+   */
   public List<String> listEndpoints() {
     return IntStream.range(0, actors.size())
         .mapToObj(
-            index -> {
-              String service = actors.get(index).service();
-              return schedule.stream()
-                  .filter(
-                      step -> step.actorIndex() == index && step.site().service().equals(service))
-                  .map(step -> service + " " + step.site().endpoint())
-                  .findFirst()
-                  .orElse(service);
-            })
+            index ->
+                findEntryStep(index)
+                    .or(
+                        () ->
+                            streamSteps(index)
+                                .min(
+                                    Comparator.comparing(
+                                        step -> step.mark() == ScheduleStep.Mark.NONE)))
+                    .map(step -> formatEndpoint(step.site()))
+                    .orElse(actors.get(index).service()))
         .distinct()
         .sorted()
         .toList();
+  }
+
+  /**
+   * Adds to {@link #listEndpoints} the forwarded ones among the actors' {@code entrySites}, because
+   * an owner may judge two callers of one endpoint differently.
+   */
+  public List<String> listOutcomeEndpoints(List<Site> entrySites) {
+    return Stream.concat(
+            listEndpoints().stream(),
+            IntStream.range(0, actors.size())
+                .filter(index -> findEntryStep(index).isEmpty())
+                .mapToObj(index -> formatEndpoint(entrySites.get(index))))
+        .toList();
+  }
+
+  private Optional<ScheduleStep> findEntryStep(int actorIndex) {
+    return streamSteps(actorIndex)
+        .filter(step -> step.site().service().equals(actors.get(actorIndex).service()))
+        .findFirst();
+  }
+
+  private Stream<ScheduleStep> streamSteps(int actorIndex) {
+    return schedule.stream().filter(step -> step.actorIndex() == actorIndex);
+  }
+
+  private static String formatEndpoint(Site site) {
+    return site.service() + " " + site.endpoint();
   }
 
   /** Returns a hash of the set of lines to change, or 0 if the proof names none. */

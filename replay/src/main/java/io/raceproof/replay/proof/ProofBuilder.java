@@ -128,14 +128,24 @@ final class ProofBuilder {
             facts.unwitnessedReason(),
             facts.score(),
             facts.likely(),
-            facts.outcomeKey().withEndpoints(proof.listEndpoints()),
+            facts
+                .outcomeKey()
+                .withEndpoints(
+                    proof.listOutcomeEndpoints(
+                        context.plan().listActors().stream()
+                            .map(actor -> getRoot(actor).site())
+                            .toList())),
             facts.question()));
   }
 
-  private Actor describeActor(int actor) {
+  private Event getRoot(int actor) {
     ActorSet actors = context.plan().actors();
-    boolean branch = actors instanceof ActorSet.Branches;
-    Event root = actors.roots().get(branch ? 0 : actor);
+    return actors.roots().get(actors instanceof ActorSet.Branches ? 0 : actor);
+  }
+
+  private Actor describeActor(int actor) {
+    boolean branch = context.plan().actors() instanceof ActorSet.Branches;
+    Event root = getRoot(actor);
     return new Actor(
         StepText.formatActor(actor),
         root.origin().service(),
