@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * Pairs each access with the latest conflicting access of every variant on its resource, so that
  * cost is accesses times variants. Each key and each field has a read list and a write list, in
  * descending end time. A list is pruned while it is scanned. A key's accesses enter the lists only
- * once one of them may conflict, so most keys never have any. Not thread-safe.
+ * once one of them may conflict, so most keys never have any. Where frequent sites have more
+ * partners than the {@link PairBudget} allows, they are paired with the latest. Not thread-safe.
  */
 final class ConflictFinder {
   /** How much later than it did a detached access is assumed able to run. */
@@ -31,6 +32,7 @@ final class ConflictFinder {
   private final ListHeads fieldHeads;
   private final ParticipantCursor partners;
   private final long horizonMicros;
+  private final boolean orderedPass;
   private final Consumer<Conflict> consumer;
   private final BiConsumer<Conflict, PruningLimit> limitConsumer;
 
@@ -49,9 +51,12 @@ final class ConflictFinder {
   /** The same for the writes that {@link #findConflictOfLateCheck} passes. */
   private int searchBudget = MAX_SKIP_BUDGET;
 
+  private final PairBudget pairBudget = new PairBudget();
+
   ConflictFinder(
       AccessLog log,
       long horizonMicros,
+      boolean orderedPass,
       Consumer<Conflict> consumer,
       BiConsumer<Conflict, PruningLimit> limitConsumer) {
     this.log = log;
@@ -61,6 +66,7 @@ final class ConflictFinder {
     this.fieldHeads = createHeads(AccessLog.Link.OLDER_ON_FIELD);
     this.partners = new ParticipantCursor(log);
     this.horizonMicros = horizonMicros;
+    this.orderedPass = orderedPass;
     this.consumer = consumer;
     this.limitConsumer = limitConsumer;
   }
@@ -153,6 +159,9 @@ final class ConflictFinder {
   private void pairAccess(ParticipantCursor cursor) {
     skipBudget = Math.min(MAX_SKIP_BUDGET, skipBudget + SKIP_BUDGET_PER_PAIRING);
     searchBudget = Math.min(MAX_SKIP_BUDGET, searchBudget + SKIP_BUDGET_PER_PAIRING);
+    if (!orderedPass) {
+      log.getOperation(cursor.getIndex()).recordPairing(log.getEndMicros(cursor.getIndex()));
+    }
     Participant current = cursor.toParticipant();
     cursor.storeVariantDigest();
     AccessRecord access = current.access();
@@ -210,7 +219,10 @@ final class ConflictFinder {
     // Two field accesses meet in the field's lists instead.
     boolean wholeKeyOnly =
         link.equals(AccessLog.Link.OLDER_ON_KEY) && current.access().fieldHash() != 0;
-    variants.clear();
+    boolean rare = log.getOperation(current.index()).isRarelyPaired();
+    boolean omissionReported = false;
+    pairBudget.startScan();
+    variants.startScan(/* passesFrequentSites= */ rare && pairBudget.canPassFrequentSites());
     long newerIndex = AccessLog.NONE;
     for (long index = getHeads(link).getHead(listId);
         index != AccessLog.NONE;
@@ -244,10 +256,38 @@ final class ConflictFinder {
       if (retention == Retention.PAIR && !(wholeKeyOnly && log.getFieldHash(index) != 0)) {
         Conflict.Relation relation = findRelation(current.index(), index);
         if (relation != Conflict.Relation.SEQUENTIAL || consecutive) {
-          reportConflict(current, index, relation);
+          omissionReported |= sampleConflict(current, index, relation, omissionReported);
         }
       }
     }
+  }
+
+  /**
+   * Reports a conflict if the budget allows it or both accesses have one site. Otherwise it reports
+   * the omission, unless {@code omissionReported}, and returns whether it did.
+   */
+  private boolean sampleConflict(
+      Participant current, long otherIndex, Conflict.Relation relation, boolean omissionReported) {
+    SiteOperation operation = log.getOperation(current.index());
+    SiteOperation other = log.getOperation(otherIndex);
+    if (operation.stepHash == other.stepHash) {
+      reportConflict(current, otherIndex, relation);
+      return false;
+    }
+    boolean rare = operation.isRarelyPaired() || other.isRarelyPaired();
+    boolean admitted = pairBudget.hasPair(rare);
+    Conflict conflict =
+        admitted || !omissionReported ? findConflict(current, otherIndex, relation) : null;
+    if (conflict == null) {
+      return false;
+    }
+    if (admitted) {
+      pairBudget.takePair(rare);
+      consumer.accept(conflict);
+    } else {
+      limitConsumer.accept(conflict, PruningLimit.PAIR_COUNT);
+    }
+    return !admitted;
   }
 
   /** Such an entry follows a late access, and must not displace the partners behind it. */
@@ -275,7 +315,7 @@ final class ConflictFinder {
     long headIndex = getHeads(link).replaceHead(listId, index);
     long newerIndex = AccessLog.NONE;
     long olderIndex = headIndex;
-    variants.clear();
+    variants.startScan(/* passesFrequentSites= */ false);
     while (olderIndex != AccessLog.NONE
         && !log.endsBefore(olderIndex, log.getEndMicros(index) + 1)) {
       skipBudget = Math.max(0, skipBudget - 1);
@@ -295,6 +335,15 @@ final class ConflictFinder {
   }
 
   private void reportConflict(Participant current, long otherIndex, Conflict.Relation relation) {
+    Conflict conflict = findConflict(current, otherIndex, relation);
+    if (conflict != null) {
+      consumer.accept(conflict);
+    }
+  }
+
+  /** Returns null if the accesses commute, or if one is a read that a write represents. */
+  private @Nullable Conflict findConflict(
+      Participant current, long otherIndex, Conflict.Relation relation) {
     Participant recent = findRecentParticipant(otherIndex);
     if (recent == null) {
       partners.moveTo(otherIndex);
@@ -303,13 +352,12 @@ final class ConflictFinder {
     if (!current.hasCheck()
         && !(recent != null ? recent.hasCheck() : partners.hasCheck())
         && areCommutative(current, otherIndex)) {
-      return;
+      return null;
     }
     Participant other = recent != null ? recent : partners.toParticipant();
-    if (current.isSubsumed(other.access()) || other.isSubsumed(current.access())) {
-      return;
-    }
-    consumer.accept(createConflict(current, other, relation));
+    return current.isSubsumed(other.access()) || other.isSubsumed(current.access())
+        ? null
+        : createConflict(current, other, relation);
   }
 
   private static Conflict createConflict(

@@ -6,8 +6,15 @@ import io.raceproof.protocol.witness.MissingEvidence;
 enum PruningLimit {
   CLASS_COUNT(
       "the signature has more than "
-          + WitnessSelector.MAX_CLASS_COUNT
+          + ClassQuotas.MAX_SIGNATURE_CLASS_COUNT
           + " classes, so the others are only sampled"),
+  SHARD_CLASS_COUNT(
+      "the collector has more than "
+          + ClassQuotas.SOFT_CLASS_COUNT
+          + " classes at once, so further ones of this key pattern are only sampled"),
+  PAIR_COUNT(
+      "too many code sites and endpoints use the key pattern to replay every pair of them, so each"
+          + " is replayed with a sample of the others"),
   VARIANT_COUNT(
       "more than "
           + ScannedVariants.MAX_VARIANT_COUNT

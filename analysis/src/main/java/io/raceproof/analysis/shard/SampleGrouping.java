@@ -39,7 +39,7 @@ final class SampleGrouping {
       earlierId =
           Hashing.combineHashes(
               shapeId,
-              WitnessSelector.computeClassId(
+              ConflictClassifier.computeClassId(
                   conflict,
                   kind,
                   SharedCode.hashCodePath(earlier),

@@ -11,10 +11,14 @@ import io.raceproof.protocol.codec.Hashing;
 final class ScannedVariants {
   static final int MAX_VARIANT_COUNT = 256;
 
+  /** With the variants of frequent sites, which must not hide two rare ones from each other. */
+  static final int MAX_PASSED_VARIANT_COUNT = 2048;
+
   /** Per variant. Field names may be ids, and a few sets contain a partner for any other set. */
   private static final int MAX_FIELD_SET_COUNT = 8;
 
-  private static final int MAX_SLOT_COUNT = MAX_VARIANT_COUNT * MAX_FIELD_SET_COUNT;
+  private static final int MAX_SLOT_COUNT = MAX_PASSED_VARIANT_COUNT * MAX_FIELD_SET_COUNT;
+  private static final int BUCKET_COUNT = 1024;
 
   enum Retention {
     PAIR,
@@ -29,17 +33,30 @@ final class ScannedVariants {
   private final long[] fieldDigests = new long[MAX_SLOT_COUNT];
   private final long[] traceIds = new long[MAX_SLOT_COUNT];
   private final boolean[] full = new boolean[MAX_SLOT_COUNT];
+
+  // A hash table of the slots by variant digest. A link is a slot plus 1, or 0 for none.
+  private final int[] bucketLinks = new int[BUCKET_COUNT];
+  private final int[] nextLinks = new int[MAX_SLOT_COUNT];
+
   private int slotCount;
   private int variantCount;
+  private int passedVariantCount;
+  private boolean passesFrequentSites;
 
   ScannedVariants(AccessLog log) {
     this.log = log;
     cursor = new ParticipantCursor(log);
   }
 
-  void clear() {
+  /** With {@code passesFrequentSites}, only rare sites count against {@link #MAX_VARIANT_COUNT}. */
+  void startScan(boolean passesFrequentSites) {
+    for (int slot = 0; slot < slotCount; slot++) {
+      bucketLinks[getBucket(variantDigests[slot])] = 0;
+    }
     slotCount = 0;
     variantCount = 0;
+    passedVariantCount = 0;
+    this.passesFrequentSites = passesFrequentSites;
   }
 
   boolean isEmpty() {
@@ -51,7 +68,8 @@ final class ScannedVariants {
     long fieldDigest = digestFields(index);
     long traceId = log.getTraceId(index);
     int fieldSetCount = 0;
-    for (int slot = 0; slot < slotCount; slot++) {
+    int bucket = getBucket(variantDigest);
+    for (int slot = bucketLinks[bucket] - 1; slot >= 0; slot = nextLinks[slot] - 1) {
       if (variantDigests[slot] != variantDigest) {
         continue;
       }
@@ -68,16 +86,24 @@ final class ScannedVariants {
       return Retention.REMOVE;
     }
     if (fieldSetCount == 0) {
-      if (variantCount == MAX_VARIANT_COUNT) {
+      if (variantCount == MAX_VARIANT_COUNT || passedVariantCount == MAX_PASSED_VARIANT_COUNT) {
         return Retention.PAST_LIMIT;
       }
-      variantCount++;
+      passedVariantCount++;
+      variantCount += passesFrequentSites && !log.getOperation(index).isRarelyPaired() ? 0 : 1;
     }
+    nextLinks[slotCount] = bucketLinks[bucket];
+    bucketLinks[bucket] = slotCount + 1;
     variantDigests[slotCount] = variantDigest;
     fieldDigests[slotCount] = fieldDigest;
     traceIds[slotCount] = traceId;
     full[slotCount++] = false;
     return traceId == currentTraceId ? Retention.KEEP : Retention.PAIR;
+  }
+
+  /** The two low bits of a digest are flags. */
+  private static int getBucket(int variantDigest) {
+    return (variantDigest >> 2) & (BUCKET_COUNT - 1);
   }
 
   /** Hashes the entry's field and, for a read, the fields of its request's later writes. */

@@ -14,6 +14,11 @@ final class SiteOperation {
 
   private static final int MAX_SAMPLE_COUNT = 128;
 
+  /** About 17 s. */
+  private static final int PAIRING_PERIOD_SHIFT = 24;
+
+  private static final int MAX_RARE_PAIRING_COUNT = 8;
+
   // In steps through the log.
   private static final int VALUE_CHECK_QUOTA = 256;
   private static final int MIN_VALUE_CHECK_COST = 16;
@@ -47,6 +52,9 @@ final class SiteOperation {
   // For the first pass and for the ordered pass.
   private final int[] samplePeriods = new int[2];
   private final int[] sampleCounts = new int[2];
+
+  private int pairingPeriod;
+  private int pairingCount;
 
   SiteOperation(int id, AccessSite site, AccessType type, SiteProfile profile) {
     this.id = id;
@@ -83,6 +91,22 @@ final class SiteOperation {
       sampleCounts[pass] = 0;
     }
     return sampleCounts[pass]++ < MAX_SAMPLE_COUNT;
+  }
+
+  /** Counts an access that the first pass is about to pair. */
+  void recordPairing(long endMicros) {
+    // The hash shifts the periods, so that those of many sites do not start together.
+    int period = (int) ((endMicros + (hash >>> (Long.SIZE - PAIRING_PERIOD_SHIFT))) >> PAIRING_PERIOD_SHIFT);
+    if (period > pairingPeriod) {
+      pairingCount = 0;
+      pairingPeriod = period;
+    }
+    pairingCount++;
+  }
+
+  /** Whether the site has had few contended accesses in its current period. */
+  boolean isRarelyPaired() {
+    return pairingCount <= MAX_RARE_PAIRING_COUNT;
   }
 
   /** Whether {@link UnexplainedValueFinder} may examine an access. It gets a few in each period. */

@@ -16,7 +16,7 @@ final class SiteOperations {
   private static final int MAX_SLOT_COUNT = 1 << 18;
 
   /** The size of a {@link SiteOperation} and its site. Where ids are words, each key has one. */
-  private static final int OPERATION_BYTES = 184;
+  private static final int OPERATION_BYTES = 192;
 
   private final SiteProfiles profiles;
   private final Deque<Integer> freeIds = new ArrayDeque<>();

@@ -1,12 +1,10 @@
 package io.raceproof.analysis.shard;
 
-import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.event.Position;
 import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.SampleGroups;
 import io.raceproof.protocol.witness.Signature;
 import io.raceproof.protocol.witness.Witness;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -14,16 +12,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sorts conflicts into classes and keeps the best one of each until it is due. A new class is due
- * at once, and a recurring one once per second. Not thread-safe.
+ * at once. A recurring one is due once per second, or less often on a key pattern with many
+ * classes. Not thread-safe.
  */
 final class WitnessSelector {
-  /**
-   * Bounds the memory of one signature, for conflicts with an anomaly and again for those without.
-   * Further classes are merged, and make the signature incomplete.
-   */
-  static final int MAX_CLASS_COUNT = 1024;
-
   private static final long INTERVAL_MICROS = 1_000_000;
+
+  /** Each this many classes of a key pattern add an interval to the time between repetitions. */
+  private static final int CLASSES_PER_INTERVAL = 256;
+
+  private static final int MAX_INTERVAL_COUNT = 10;
   private static final long SAFE_MARGIN_MICROS = 20_000;
   private static final long MARGIN_WEIGHT = 100;
   private static final long IDLE_MICROS = 60_000_000;
@@ -36,15 +34,11 @@ final class WitnessSelector {
     ClassKey(Signature signature, long classId, Anomaly anomaly) {
       this(signature, classId, anomaly, null);
     }
-
-    Quota getQuota() {
-      return new Quota(signature, anomaly != Anomaly.NONE);
-    }
   }
 
-  private record Quota(Signature signature, boolean anomalous) {}
-
   private static final class ClassState {
+    final ClassQuotas.Charge charge;
+
     /** Null if the class merges several kinds, or stands for a limit. */
     @Nullable ValueKind kind;
 
@@ -54,47 +48,51 @@ final class WitnessSelector {
     final RecentKeys publishedKeys = new RecentKeys();
     long occurrenceCount;
     long dueMicros = Long.MIN_VALUE;
+
+    /** The intervals between the last witness and {@link #dueMicros}. */
+    int intervalCount;
+
+    ClassState(ClassQuotas.Charge charge) {
+      this.charge = charge;
+    }
   }
 
-  private final FleetWideKeys fleetWideKeys = new FleetWideKeys();
-  private final SharedCode sharedCode;
+  private final ConflictClassifier classifier;
   private final SiteProfiles profiles;
   private final WitnessPublisher publisher;
   private final WitnessListener listener;
   private final Map<ClassKey, ClassState> classes = new LinkedHashMap<>();
-  private final Map<Quota, Integer> classCounts = new HashMap<>();
+  private final ClassQuotas quotas = new ClassQuotas();
 
   WitnessSelector(SiteProfiles profiles, WitnessPublisher publisher, WitnessListener listener) {
     this.listener = listener;
     this.profiles = profiles;
-    this.sharedCode = new SharedCode(profiles);
+    this.classifier = new ConflictClassifier(profiles);
     this.publisher = publisher;
   }
 
   void addConflict(Conflict conflict, Anomaly anomaly, ValueKind kind, int occurrenceCount) {
-    if (fleetWideKeys.addConflict(conflict)) {
-      Signature merged = Signature.of(conflict.later().access().patternId(), 0, 0);
-      addToClass(new ClassKey(merged, 0, Anomaly.NONE), conflict, occurrenceCount);
-      markIncomplete(merged, conflict, PruningLimit.WRITER_COUNT);
+    ConflictClassifier.ConflictClass found = classifier.addConflict(conflict, kind);
+    Signature signature = found.signature();
+    if (found.limit() == PruningLimit.WRITER_COUNT) {
+      addToClass(new ClassKey(signature, found.classId(), Anomaly.NONE), conflict, occurrenceCount);
+      markIncomplete(signature, conflict, PruningLimit.WRITER_COUNT);
       return;
     }
-    Signature signature = profiles.getSignature(conflict);
-    SharedCode.SharedClass shared = sharedCode.addConflict(conflict, signature);
-    ClassKey key =
-        shared == null
-            ? new ClassKey(signature, computeClassId(conflict, kind), anomaly)
-            : new ClassKey(
-                shared.signature(),
-                computeClassId(conflict, kind, shared.earlierVariantId(), shared.laterVariantId()),
-                anomaly);
-    if (!classes.containsKey(key)
-        && classCounts.getOrDefault(key.getQuota(), 0) >= MAX_CLASS_COUNT) {
-      markIncomplete(key.signature, conflict, PruningLimit.CLASS_COUNT);
-      addToClass(
-          new ClassKey(key.signature, kind.name().hashCode(), anomaly), conflict, occurrenceCount);
+    if (found.limit() != null) {
+      addPrunedConflict(conflict, found.limit());
+    }
+    ClassKey key = new ClassKey(signature, found.classId(), anomaly);
+    PruningLimit limit =
+        classes.containsKey(key) ? null : quotas.findLimit(createCharge(key, conflict));
+    if (limit == null) {
+      addToClass(key, conflict, occurrenceCount).kind = kind;
       return;
     }
-    addToClass(key, conflict, occurrenceCount).kind = kind;
+    Signature merged =
+        limit == PruningLimit.CLASS_COUNT ? signature : Signature.of(signature.patternId(), 0, 0);
+    markIncomplete(merged, conflict, limit);
+    addToClass(new ClassKey(merged, kind.name().hashCode(), anomaly), conflict, occurrenceCount);
   }
 
   /** Records that {@code limit} cut off {@code conflict}, and possibly others on its key. */
@@ -109,7 +107,12 @@ final class WitnessSelector {
   }
 
   private ClassState addToClass(ClassKey key, Conflict conflict, int occurrenceCount) {
-    ClassState state = classes.computeIfAbsent(key, this::createState);
+    ClassState state = classes.get(key);
+    if (state == null) {
+      state = new ClassState(createCharge(key, conflict));
+      quotas.addClass(state.charge);
+      classes.put(key, state);
+    }
     state.occurrenceCount += occurrenceCount;
     if (occurrenceCount > 0) {
       listener.onOccurrence(
@@ -144,11 +147,11 @@ final class WitnessSelector {
         state.best = null;
         state.latest = null;
         state.occurrenceCount = 0;
-        state.dueMicros = micros + INTERVAL_MICROS;
+        state.intervalCount = Math.min(state.intervalCount + 1, getMaxIntervalCount(key));
+        state.dueMicros = micros + state.intervalCount * INTERVAL_MICROS;
       } else if (state.best == null && micros - state.dueMicros > IDLE_MICROS) {
         iterator.remove();
-        classCounts.computeIfPresent(
-            key.getQuota(), (quota, count) -> count == 1 ? null : count - 1);
+        quotas.removeClass(state.charge);
       }
     }
   }
@@ -170,26 +173,17 @@ final class WitnessSelector {
             sampleGroups));
   }
 
-  private ClassState createState(ClassKey key) {
-    classCounts.merge(key.getQuota(), 1, Integer::sum);
-    return new ClassState();
+  private int getMaxIntervalCount(ClassKey key) {
+    return Math.min(
+        MAX_INTERVAL_COUNT,
+        1 + quotas.getPatternClassCount(key.signature.patternId()) / CLASSES_PER_INTERVAL);
   }
 
-  static long computeClassId(Conflict conflict, ValueKind kind) {
-    return computeClassId(
-        conflict, kind, conflict.earlier().variantId(), conflict.later().variantId());
-  }
-
-  /** Enum names are hashed, because their identity hashes differ between collectors. */
-  static long computeClassId(
-      Conflict conflict, ValueKind kind, long earlierVariantId, long laterVariantId) {
-    long hash = Hashing.combineHashes(earlierVariantId, laterVariantId);
-    hash = Hashing.combineHashes(hash, conflict.relation().name().hashCode());
-    boolean redundant =
-        conflict.earlier().isWrite()
-            && conflict.later().isWrite()
-            && Anomalies.hasEqualResults(conflict);
-    return Hashing.combineHashes(hash, kind.name().hashCode() * 2L + (redundant ? 1 : 0));
+  private static ClassQuotas.Charge createCharge(ClassKey key, Conflict conflict) {
+    return new ClassQuotas.Charge(
+        key.signature,
+        key.anomaly != Anomaly.NONE,
+        ConflictClassifier.hashCodePair(key.signature.patternId(), conflict));
   }
 
   /**
