@@ -55,9 +55,9 @@ def run_race_on_hot_row(cluster, control, caller_count=200, rate=2500, seconds=1
     cluster.start_load("count", rate, 30, 4, 1, delay_millis).wait()  # warms up the JVMs
     load = cluster.start_load("count", rate, seconds, 4 if control else caller_count, 1, delay_millis)
     time.sleep(seconds / 2)
-    cluster.plant_on_hot_row("restate", 1)
+    cluster.plant_on_hot_row("restate", 1, ["confirmed"])
     time.sleep(10)
-    cluster.plant_on_hot_row("bonus", 2)
+    cluster.plant_on_hot_row("bonus", 2, ["confirmed", "anomaly"])  # no proof shows that a second bonus is unintended
     if cluster.run_redis("GET", "bonus:1") != "200":
         raise RuntimeError("the bonus was not paid twice")
     yield from check_reports(cluster, cluster.races)

@@ -7,9 +7,9 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
- * Keeps the number of pairs that a group of conflicting members distinguishes linear in its members.
- * A member with itself, the group's first pairs and pairs of two rare members are distinguished. Any
- * other conflict is attributed to one of its members. Not thread-safe.
+ * Keeps the number of pairs that a group of conflicting members distinguishes linear in its
+ * members. A member with itself, the group's first pairs and pairs of two rare members are
+ * distinguished. Any other conflict is attributed to one of its members. Not thread-safe.
  */
 final class PairSampler {
   /** A rare member has less than this fraction of the mean member's conflicts. */

@@ -93,7 +93,12 @@ final class ShardPass {
     separateChecks = new SeparateChecks(log, horizonMicros, isOrderedPass());
     survivingWrites = new SurvivingWrites(log, horizonMicros);
     finder =
-        new ConflictFinder(log, horizonMicros, isOrderedPass(), this::classifyConflict, selector::addPrunedConflict);
+        new ConflictFinder(
+            log,
+            horizonMicros,
+            isOrderedPass(),
+            this::classifyConflict,
+            selector::addPrunedConflict);
     unexplainedValues = new UnexplainedValueFinder(log, linker, limits);
     lateKeys = new LateKeys(log, linker, finder, pending);
   }

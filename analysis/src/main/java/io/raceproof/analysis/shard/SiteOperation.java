@@ -96,7 +96,8 @@ final class SiteOperation {
   /** Counts an access that the first pass is about to pair. */
   void recordPairing(long endMicros) {
     // The hash shifts the periods, so that those of many sites do not start together.
-    int period = (int) ((endMicros + (hash >>> (Long.SIZE - PAIRING_PERIOD_SHIFT))) >> PAIRING_PERIOD_SHIFT);
+    int period =
+        (int) ((endMicros + (hash >>> (Long.SIZE - PAIRING_PERIOD_SHIFT))) >> PAIRING_PERIOD_SHIFT);
     if (period > pairingPeriod) {
       pairingCount = 0;
       pairingPeriod = period;

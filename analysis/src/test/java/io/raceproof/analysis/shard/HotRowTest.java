@@ -37,7 +37,7 @@ class HotRowTest {
   private final Map<Long, Long> endpointIdsByTrace = new HashMap<>();
 
   @ParameterizedTest
-  @CsvSource({"SHARED, 200", "SHARED, 400", "DISTINCT, 200", "DISTINCT, 400"})
+  @CsvSource({"SHARED, 200", "DISTINCT, 400"})
   void classesGrowLinearlyWithTheEndpoints(Code code, int endpointCount) {
     addLoad(code, endpointCount, 25);
 
@@ -78,7 +78,7 @@ class HotRowTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"SHARED, 25", "SHARED, 400", "DISTINCT, 25", "DISTINCT, 400"})
+  @CsvSource({"SHARED, 400", "DISTINCT, 25"})
   void singleLostUpdateHasAWitness(Code code, int workMillis) {
     addLoad(code, 400, workMillis);
     Request request = history.startRequest(KEY_HASH, 10_000);

@@ -58,6 +58,9 @@ final class CandidatePipeline {
    */
   private static final long REPEAT_INTERVAL_MICROS = 500_000;
 
+  /** Windows that are this much overdue show an outage of the controllers, or a replay. */
+  private static final long OUTAGE_MICROS = 10_000_000;
+
   private static final Set<Cause> PERMANENT_CAUSES =
       Set.of(Cause.GAP, Cause.EVICTED, Cause.INDETERMINATE_WRITE, Cause.UNRECORDED_WRITE);
 
@@ -79,6 +82,9 @@ final class CandidatePipeline {
   private final UnsentTallies tallies = new UnsentTallies();
   private final PatternTurns turns = new PatternTurns();
   private final OfferSelector selector = new OfferSelector(turns);
+  private final WitnessBudget budget;
+  private final DroppedClasses dropped = new DroppedClasses();
+  private long evictedMicros;
   private WitnessJudge judge = new WitnessJudge(WindowView.NONE);
   private boolean hasOverdueOffer;
   private boolean offering;
@@ -96,6 +102,8 @@ final class CandidatePipeline {
     this.platform = platform;
     this.settings = settings;
     this.views = views;
+    this.budget = new WitnessBudget(settings.memoryBytes());
+    this.evictedMicros = getNowMicros();
     this.worker = platform.createWorker("offer");
     this.assembler = new CandidateAssembler(platform, lookups, views, this::retryWitness, onGap);
   }
@@ -125,11 +133,21 @@ final class CandidatePipeline {
     return getEarliestMicros(queue -> queue.getPinnedMicros(horizonMicros, now));
   }
 
-  /** Forgets the witnesses before {@code micros}, except the pinned ones. */
+  /**
+   * Forgets the witnesses before {@code micros}, except the pinned ones, and those past the {@link
+   * WitnessBudget}.
+   */
   void evictBefore(long micros, boolean logHalfFull) {
     long now = getNowMicros();
+    boolean outage = areWindowsOverdue();
     int expiredCount = 0;
     for (WitnessQueue queue : queues.values()) {
+      if (outage) {
+        queue.addOutage(evictedMicros, now);
+      } else {
+        Optional.ofNullable(queue.expireFirstOffer(micros, logHalfFull, now))
+            .ifPresent(dropped::addClass);
+      }
       expiredCount += queue.expireDeferral(micros, logHalfFull, now) ? 1 : 0;
       queue.removeWitnessesBefore(micros, now);
     }
@@ -141,7 +159,9 @@ final class CandidatePipeline {
               ? "the log is half full"
               : "they have waited for " + OfferDecision.MAX_DEFERRAL.toSeconds() + " s");
     }
+    evictedMicros = now;
     queues.values().removeIf(queue -> queue.isEmpty() && queue.isDue(now));
+    applyBudget();
     tallies.evictBefore(
         micros - settings.getRetentionMicros(),
         queues.keySet().stream().map(QueueKey::signature).collect(Collectors.toSet()));
@@ -159,7 +179,7 @@ final class CandidatePipeline {
 
   /** Returns the backlog as of the last offers and the last eviction. */
   OfferBacklog getOfferBacklog() {
-    return new OfferBacklog(selector.getUnofferedClassCount(), hasOverdueOffer);
+    return new OfferBacklog(selector.getUnofferedClassCount(), hasOverdueOffer, dropped.getCount());
   }
 
   /**
@@ -228,8 +248,6 @@ final class CandidatePipeline {
         failure -> {
           LOGGER.debug("Offering {} witnesses failed", offers.size(), failure);
           countedOffers.forEach(tallies::restoreTallies);
-          long retryMicros = getNowMicros() + RETRY_MICROS;
-          queues.values().forEach(queue -> queue.addOutage(now, retryMicros));
           platform.scheduler().scheduleTask(RETRY_MICROS, () -> offering = false);
         });
   }
@@ -281,6 +299,26 @@ final class CandidatePipeline {
     assembler.startLookups();
   }
 
+  /** No class can be offered then. An overloaded leader that still answers heartbeats is none. */
+  private boolean areWindowsOverdue() {
+    WindowView view = views.get();
+    return Math.min(
+            view.coverage().throughMicros(),
+            view.expiredBeforeMicros() + settings.getWindowDeadlineMicros())
+        < platform.scheduler().getWallMicros() - OUTAGE_MICROS;
+  }
+
+  /** The controller counts the dropped classes that it has deferred. */
+  private void applyBudget() {
+    List<WitnessQueue> excess = budget.selectExcessQueues(queues.values());
+    excess.stream()
+        .filter(queue -> queue.isUnoffered() && !queue.isEmpty())
+        .forEach(queue -> dropped.addClass(queue.getNewestWitness()));
+    queues.values().removeAll(Set.copyOf(excess));
+    dropped.takeIncompleteWitnesses().forEach(witness -> getQueue(witness).addWitness(witness));
+    budget.trimQueues(queues.values());
+  }
+
   private long getEarliestMicros(ToLongFunction<WitnessQueue> getMicros) {
     return queues.values().stream()
         .mapToLong(getMicros)
@@ -288,7 +326,7 @@ final class CandidatePipeline {
   }
 
   private WitnessQueue getQueue(Witness witness) {
-    return queues.computeIfAbsent(QueueKey.of(witness), unused -> new WitnessQueue());
+    return queues.computeIfAbsent(QueueKey.of(witness), unused -> new WitnessQueue(getNowMicros()));
   }
 
   private long getNowMicros() {

@@ -58,12 +58,19 @@ final class WitnessQueue {
   /** Whether that offer was complete, so that no older witness needs the log. */
   private boolean untestedComplete;
 
-  /** When {@code untestedWitness} was first deferred, without the controller's outages. */
+  /**
+   * When {@code untestedWitness} was first deferred or, before any offer, when the class appeared.
+   * It excludes the controller's outages.
+   */
   private long deferredMicros;
 
   private long nextOfferMicros;
   private long nextIncompleteOfferMicros;
   private long firstOfferMicros = Long.MAX_VALUE;
+
+  WitnessQueue(long monotonicMicros) {
+    deferredMicros = monotonicMicros;
+  }
 
   void addWitness(Witness witness) {
     int lastIndex = witnesses.size() - 1;
@@ -92,6 +99,25 @@ final class WitnessQueue {
                     > 1)
         .findFirst()
         .orElse(MAX_WITNESS_COUNT / 2);
+  }
+
+  /** Removes witnesses from the middle, except the deferred one, until {@code maxCount} remain. */
+  void trimWitnesses(int maxCount) {
+    while (witnesses.size() > maxCount) {
+      int index = witnesses.size() / 2;
+      witnesses.remove(witnesses.get(index).equals(untestedWitness) ? index - 1 : index);
+    }
+  }
+
+  int getWitnessCount() {
+    return witnesses.size() + retries.size();
+  }
+
+  /** The queue must not be empty. */
+  Witness getNewestWitness() {
+    return witnesses.isEmpty()
+        ? retries.keySet().iterator().next()
+        : witnesses.get(witnesses.size() - 1);
   }
 
   long getNextOfferMicros() {
@@ -152,6 +178,9 @@ final class WitnessQueue {
 
   /** Returns the time from which the log must retain a horizon, or {@link Long#MAX_VALUE}. */
   long getPinnedMicros(long horizonMicros, long monotonicMicros) {
+    if (standsForDroppedClasses()) {
+      return Long.MAX_VALUE;
+    }
     long startMicros = getUntestedStartMicros();
     if (isRecentlyOffered(monotonicMicros)) {
       startMicros =
@@ -175,6 +204,26 @@ final class WitnessQueue {
     untestedComplete = false;
     firstOfferMicros = monotonicMicros - MIN_OFFER_MICROS - 1;
     return true;
+  }
+
+  /**
+   * Removes the witnesses before {@code micros} of a class that still has no offer, if it has
+   * waited for too long or {@code logHalfFull}. Returns its last witness if none remains.
+   */
+  @Nullable Witness expireFirstOffer(long micros, boolean logHalfFull, long monotonicMicros) {
+    if (!isUnoffered()
+        || witnesses.isEmpty()
+        || standsForDroppedClasses()
+        || (!logHalfFull && monotonicMicros - deferredMicros <= MAX_DEFERRAL_MICROS)) {
+      return null;
+    }
+    Witness newest = getNewestWitness();
+    witnesses.removeIf(witness -> witness.startMicros() < micros);
+    return isEmpty() ? newest : null;
+  }
+
+  private boolean standsForDroppedClasses() {
+    return !witnesses.isEmpty() && DroppedClasses.isIncompleteWitness(witnesses.get(0));
   }
 
   /** A backlog of first offers can delay an untested class's next offer past the retention. */

@@ -4,14 +4,29 @@ import io.raceproof.protocol.cluster.ClusterMap;
 import io.raceproof.protocol.cluster.OccurrenceTally;
 import io.raceproof.protocol.witness.Signature;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The {@link OccurrenceTally tallies} of one shard. Not thread-safe. */
 final class OccurrenceCounter {
-  private final NavigableMap<Long, Map<OccurrenceTally.Key, Long>> totalsByStart = new TreeMap<>();
+  /** For one interval. Past it, only a signature without a tally in that interval gets one. */
+  static final int MAX_TALLY_COUNT = 1 << 13;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(OccurrenceCounter.class);
+
+  private static final class Interval {
+    final Map<OccurrenceTally.Key, Long> totals = new HashMap<>();
+    final Set<Signature> signatures = new HashSet<>();
+    long omittedCount;
+  }
+
+  private final NavigableMap<Long, Interval> intervalsByStart = new TreeMap<>();
   private final Map<OccurrenceTally.Key, OccurrenceTally> changed = new LinkedHashMap<>();
 
   /** {@code recounted} is whether a former owner of the key may have counted the occurrence. */
@@ -19,10 +34,15 @@ final class OccurrenceCounter {
     long startMicros = endMicros - Math.floorMod(endMicros, OccurrenceTally.INTERVAL_MICROS);
     int partition = ClusterMap.getPartition(keyHash);
     OccurrenceTally.Key key = new OccurrenceTally.Key(signature, partition, startMicros);
-    long totalCount =
-        totalsByStart
-            .computeIfAbsent(startMicros, unused -> new HashMap<>())
-            .merge(key, 1L, Long::sum);
+    Interval interval = intervalsByStart.computeIfAbsent(startMicros, unused -> new Interval());
+    long totalCount = interval.totals.merge(key, 1L, Long::sum);
+    if (totalCount == 1
+        && !interval.signatures.add(signature)
+        && interval.totals.size() > MAX_TALLY_COUNT) {
+      interval.totals.remove(key);
+      interval.omittedCount++;
+      return;
+    }
     changed.merge(
         key,
         new OccurrenceTally(partition, startMicros, totalCount, recounted ? 0 : 1),
@@ -36,6 +56,16 @@ final class OccurrenceCounter {
   }
 
   void evictBefore(long micros) {
-    totalsByStart.headMap(micros - OccurrenceTally.INTERVAL_MICROS).clear();
+    Map<Long, Interval> expired =
+        intervalsByStart.headMap(micros - OccurrenceTally.INTERVAL_MICROS);
+    long omittedCount =
+        expired.values().stream().mapToLong(interval -> interval.omittedCount).sum();
+    if (omittedCount > 0) {
+      LOGGER.warn(
+          "The findings' counts omit {} occurrences, because an interval had over {} tallies",
+          omittedCount,
+          MAX_TALLY_COUNT);
+    }
+    expired.clear();
   }
 }

@@ -113,7 +113,7 @@ class OfferBacklogTest {
   }
 
   private DueOffer addOffer(Signature signature, long keyHash, Anomaly anomaly) {
-    WitnessQueue queue = new WitnessQueue();
+    WitnessQueue queue = new WitnessQueue(0);
     queue.addWitness(
         new Witness(
             signature,

@@ -22,7 +22,7 @@ class WitnessQueueTest {
   private static final long BUSY_KEY = 1;
   private static final long RARE_KEY = 2;
 
-  private final WitnessQueue queue = new WitnessQueue();
+  private final WitnessQueue queue = new WitnessQueue(0);
   private final WitnessJudge judge =
       new WitnessJudge(new WindowView(new Coverage(0, 100 * SECOND, List.of()), 0));
 

@@ -7,6 +7,7 @@ import io.raceproof.collector.peer.PeerMessage;
 import io.raceproof.protocol.cluster.OfferDecision;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
@@ -53,6 +54,43 @@ class RetentionTest {
     cluster.queue.runFor(TimeUnit.MICROSECONDS.convert(OfferDecision.MAX_DEFERRAL) + 10 * SECOND);
 
     assertThat(measureReplayedMicros()).isLessThan(RETENTION_MICROS + 15 * SECOND);
+  }
+
+  @Test
+  void classThatAnOverloadedLeaderNeverAnswersIsCountedAndStopsRetainingTheLog() {
+    cluster.collectors.forEach(collector -> collector.losesOfferReplies = true);
+    simulation.workload.startRace();
+    cluster.queue.runFor(TimeUnit.MICROSECONDS.convert(OfferDecision.MAX_DEFERRAL) + 10 * SECOND);
+    cluster.collectors.forEach(collector -> collector.losesOfferReplies = false);
+    cluster.queue.runFor(5 * SECOND);
+
+    assertThat(cluster.controller.getStatus().replayQueue().shed()).isEqualTo(1);
+    assertThat(cluster.history.candidates)
+        .singleElement()
+        .matches(candidate -> !candidate.missingEvidence().isEmpty())
+        .matches(candidate -> candidate.witness().toString().contains("dropped some"));
+    assertThat(measureReplayedMicros()).isLessThan(RETENTION_MICROS + 15 * SECOND);
+  }
+
+  @Test
+  void classesPastTheBudgetAreCountedAndAnotherPatternKeepsItsClass() {
+    cluster.collectors.forEach(collector -> collector.losesOfferReplies = true);
+    int raceCount = 1100 * cluster.collectors.size();
+    for (int count = 0; count < raceCount; count++) {
+      simulation.workload.startRace();
+      cluster.queue.runFor(SECOND / 200);
+    }
+    simulation.workload.keyPrefix = "balance:";
+    simulation.workload.startRace();
+    cluster.queue.runFor(10 * SECOND);
+    long shedCount = cluster.controller.getStatus().replayQueue().shed();
+    cluster.collectors.forEach(collector -> collector.losesOfferReplies = false);
+    cluster.queue.runFor(40 * SECOND);
+
+    assertThat(shedCount).isPositive();
+    assertThat(Set.copyOf(cluster.history.listCompleteKeyHashes()))
+        .contains(simulation.workload.races.get(raceCount).keyHash())
+        .hasSize((int) (raceCount + 1 - shedCount));
   }
 
   @Test

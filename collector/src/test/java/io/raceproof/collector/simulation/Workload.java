@@ -23,6 +23,8 @@ final class Workload {
   /** An emitter that takes part in no race. */
   @Nullable SimulatedEmitter excludedEmitter;
 
+  String keyPrefix = "stock:";
+
   /** Whether all races have one signature. */
   boolean recurring;
 
@@ -42,7 +44,7 @@ final class Workload {
   }
 
   void startRace() {
-    String key = "stock:" + races.size();
+    String key = keyPrefix + races.size();
     String endpoint = "POST /race" + (recurring ? 0 : races.size());
     races.add(
         new Race(
@@ -56,7 +58,7 @@ final class Workload {
     emitRead(emitter, "stock:", body);
   }
 
-  void emitRead(SimulatedEmitter emitter, String keyPrefix, Bytes body) {
+  void emitRead(SimulatedEmitter emitter, String readKeyPrefix, Bytes body) {
     long startMicros = emitter.readMicros();
     TraceBuilder trace =
         new TraceBuilder(cluster.queue.random.nextLong(), startMicros, "GET /stock");
@@ -64,7 +66,7 @@ final class Workload {
     emitter.emitEvent(
         trace.createCommand(
             endStep(emitter, startMicros, 1),
-            keyPrefix + cluster.queue.random.nextInt(100_000, 900_000),
+            readKeyPrefix + cluster.queue.random.nextInt(100_000, 900_000),
             AccessType.READ));
     emitter.emitEvent(
         trace.createEvent(

@@ -51,8 +51,12 @@ final class UntestedClasses {
     droppedClasses.add(ClassKey.of(witness));
   }
 
+  /** The first total from a collector is not counted, because an earlier leader may have. */
   void recordBacklog(long incarnation, OfferBacklog backlog) {
-    backlogsByIncarnation.put(incarnation, backlog);
+    OfferBacklog former = backlogsByIncarnation.put(incarnation, backlog);
+    if (former != null) {
+      shedCount += Math.max(0, backlog.droppedClassCount() - former.droppedClassCount());
+    }
   }
 
   void clearDeferred(Witness witness) {
@@ -70,7 +74,7 @@ final class UntestedClasses {
         .keySet()
         .removeIf(incarnation -> map.findCollector(incarnation).isEmpty());
     boolean offersAreTimely =
-        backlogsByIncarnation.values().stream().allMatch(OfferBacklog.EMPTY::equals);
+        backlogsByIncarnation.values().stream().noneMatch(OfferBacklog::delaysOffers);
     int previousCount = retryTimes.size();
     Instant cutoff = now.minus(OFFER_TIMEOUT);
     retryTimes

@@ -139,8 +139,8 @@ class BacklogTest {
   @Test
   void classesBehindTheBacklogOfACollectorAreDeferredUntilItFails() throws IOException {
     sink.offerWitnesses(offers);
-    reportBacklog(new OfferBacklog(0, true), 60);
-    reportBacklog(new OfferBacklog(7, false), 60);
+    reportBacklog(new OfferBacklog(0, true, 0), 60);
+    reportBacklog(new OfferBacklog(7, false, 0), 60);
     assertThat(getQueue().shed()).isZero();
     assertThat(getQueue().deferred()).isEqualTo(CLASS_COUNT - 128 + 7);
 
@@ -154,9 +154,19 @@ class BacklogTest {
   void classesPastTheMaximumDeferralAreShedDuringABacklog() throws IOException {
     sink.offerWitnesses(offers);
 
-    reportBacklog(new OfferBacklog(0, true), OfferDecision.MAX_DEFERRAL.toSeconds() + 30);
+    reportBacklog(new OfferBacklog(0, true, 0), OfferDecision.MAX_DEFERRAL.toSeconds() + 30);
 
     assertThat(getQueue().shed()).isEqualTo(CLASS_COUNT - 128);
+  }
+
+  @Test
+  void classesThatACollectorDropsAreShedOnce() throws IOException {
+    reportBacklog(OfferBacklog.EMPTY, 1);
+    reportBacklog(new OfferBacklog(0, false, 5), 10);
+    leader.startTerm();
+    reportBacklog(new OfferBacklog(0, false, 5), 10);
+
+    assertThat(getQueue().shed()).isEqualTo(5);
   }
 
   private void reportBacklog(OfferBacklog backlog, long seconds) throws IOException {
