@@ -82,7 +82,7 @@ class HotRowTest {
   void singleLostUpdateHasAWitness(Code code, int workMillis) {
     addLoad(code, 400, workMillis);
     Request request = history.startRequest(KEY_HASH, 10_000);
-    addRead(request, RARE_SITE, 10_001, 2 * (10_001 - workMillis));
+    addRead(request, RARE_SITE, 10_001, 2L * (10_001 - workMillis));
     request.addAccess(
         RARE_SITE + 1, AccessType.WRITE, 10_200, ValueSummary.UNKNOWN, ValueSummary.ofNumber(7));
 
@@ -135,7 +135,7 @@ class HotRowTest {
 
     List<Witness> witnesses = history.runShard();
 
-    assertThat(countClasses(witnesses)).isLessThan(ClassQuotas.SOFT_CLASS_COUNT + 100);
+    assertThat(countClasses(witnesses)).isLessThan(ClassQuotas.SOFT_CLASS_COUNT + 100L);
     assertThat(history.occurrenceCount).isEqualTo(20L * lockCount + 1);
     assertThat(listLimitDetails(witnesses)).singleElement().asString().contains("16384 classes");
     assertThat(witnesses)

@@ -208,13 +208,15 @@ final class WitnessQueue {
 
   /**
    * Removes the witnesses before {@code micros} of a class that still has no offer, if it has
-   * waited for too long or {@code logHalfFull}. Returns its last witness if none remains.
+   * waited for too long. That is sooner if {@code logHalfFull}. Returns its last witness if none
+   * remains.
    */
   @Nullable Witness expireFirstOffer(long micros, boolean logHalfFull, long monotonicMicros) {
     if (!isUnoffered()
         || witnesses.isEmpty()
         || standsForDroppedClasses()
-        || (!logHalfFull && monotonicMicros - deferredMicros <= MAX_DEFERRAL_MICROS)) {
+        || monotonicMicros - deferredMicros
+            <= (logHalfFull ? MIN_OFFER_MICROS : MAX_DEFERRAL_MICROS)) {
       return null;
     }
     Witness newest = getNewestWitness();
