@@ -4,6 +4,7 @@ import io.raceproof.payload.DisplayText;
 import io.raceproof.payload.Document;
 import io.raceproof.payload.Documents;
 import io.raceproof.payload.HttpBodies;
+import io.raceproof.payload.IdempotencyKeys;
 import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.config.Dependency;
 import io.raceproof.protocol.event.AccessType;
@@ -12,7 +13,6 @@ import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Site;
 import io.raceproof.protocol.finding.Certificate;
-import io.raceproof.protocol.http.HttpHeader;
 import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.protocol.http.RecordedResponse;
 import io.raceproof.protocol.run.Run;
@@ -142,17 +142,9 @@ record Projection(Certificate.Difference difference, Declarations declarations) 
           Steps.findDependency(call, declarations)
               .map(Dependency::idempotencyKey)
               .orElse(Dependency.IdempotencyKey.DEFAULT);
-      Optional<Document> key =
-          declared.location() == Dependency.IdempotencyKey.Location.HEADER
-              ? HttpHeader.findValue(request.headers(), declared.name()).map(Document.Text::new)
-              : Stream.of(query, body)
-                  .flatMap(part -> selectField(part, declared.name()))
-                  .findFirst();
       boolean repeated =
-          key.filter(
-                  value ->
-                      !value.equals(new Document.Text(""))
-                          && !seenKeys.add(List.of(name, status, value)))
+          IdempotencyKeys.findKey(call.operation().target(), request, declared)
+              .filter(key -> !seenKeys.add(List.of(key, status)))
               .isPresent();
       if (matchesName(name) && !repeated) {
         items.add(

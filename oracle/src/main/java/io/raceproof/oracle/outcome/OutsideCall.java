@@ -1,11 +1,11 @@
 package io.raceproof.oracle.outcome;
 
+import io.raceproof.payload.IdempotencyKeys;
 import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.config.Dependency;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
-import io.raceproof.protocol.http.HttpHeader;
 import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.protocol.run.Run;
 import io.raceproof.protocol.run.RunStep;
@@ -117,8 +117,12 @@ public record OutsideCall(
 
   /** Lists the query and body, without the idempotency key. */
   public List<Leaf> listArguments() {
+    List<String> keyPaths =
+        IdempotencyKeys.listKeyFields(getRequest(), getKeyLocation()).stream()
+            .map(IdempotencyKeys.Field::path)
+            .toList();
     return Messages.listArguments(step.event()).stream()
-        .filter(leaf -> !isIdempotencyField(leaf))
+        .filter(leaf -> !keyPaths.contains(leaf.path()))
         .toList();
   }
 
@@ -128,21 +132,10 @@ public record OutsideCall(
             Stream.of(getRequest().getPath()), listArguments().stream().map(Leaf::value)));
   }
 
-  /** Returns the key, qualified by the address. */
+  /** Returns the key, qualified by the route. */
   public Optional<String> findIdempotencyKey() {
-    Optional<String> key =
-        getKeyLocation().location() == Dependency.IdempotencyKey.Location.HEADER
-            ? HttpHeader.findValue(getRequest().headers(), getKeyLocation().name())
-            : Messages.listArguments(step.event()).stream()
-                .filter(this::isIdempotencyField)
-                .map(Leaf::value)
-                .findFirst();
-    return key.filter(value -> !value.isEmpty()).map(value -> getAddress() + " " + value);
-  }
-
-  private boolean isIdempotencyField(Leaf leaf) {
-    return getKeyLocation().location() == Dependency.IdempotencyKey.Location.FIELD
-        && ("." + leaf.path()).endsWith("." + getKeyLocation().name());
+    return IdempotencyKeys.findKey(
+        step.event().operation().target(), getRequest(), getKeyLocation());
   }
 
   private Dependency.IdempotencyKey getKeyLocation() {

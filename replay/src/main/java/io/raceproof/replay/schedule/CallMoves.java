@@ -13,6 +13,7 @@ import io.raceproof.protocol.witness.OperationQuery;
 import io.raceproof.replay.plan.Events;
 import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.stub.EffectAnswers;
+import io.raceproof.replay.stub.RepeatedKeys;
 import io.raceproof.replay.stub.StubReplies;
 import io.raceproof.sandbox.testbed.Gate;
 import io.raceproof.sandbox.testbed.Testbed;
@@ -35,6 +36,7 @@ final class CallMoves {
   private final RelayMoves relays;
   private final Runnable eventCollection;
   private final EffectAnswers effects;
+  private final RepeatedKeys repeatedKeys;
 
   /** Moves are listed at every step, and a selection scans the whole recording. */
   private final Map<WaitingCall, StubReplies.Reply> selectedReplies = new HashMap<>();
@@ -55,6 +57,7 @@ final class CallMoves {
     testbed = context.testbed();
     plan = context.plan();
     effects = new EffectAnswers(plan.declarations());
+    repeatedKeys = new RepeatedKeys(plan.declarations());
   }
 
   Verdict.@Nullable Inconclusive getDoubt() {
@@ -179,7 +182,7 @@ final class CallMoves {
     log.addRelease(
         call, reply.borrowed() ? RunStep.Execution.BORROWED : RunStep.Execution.RECORDED);
     effects.addAnswer(log.findActor(call), call, reply);
-    repeatOutcome(testbed, gate, reply.recordedCall().operation());
+    repeatOutcome(testbed, gate, repeatedKeys.selectOutcome(call, reply.recordedCall()));
   }
 
   /** Ends the call as {@code recorded} ended. */

@@ -1,0 +1,52 @@
+package io.raceproof.replay.stub;
+
+import io.raceproof.payload.IdempotencyKeys;
+import io.raceproof.protocol.config.Declarations;
+import io.raceproof.protocol.config.Dependency;
+import io.raceproof.protocol.event.Completion;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.Operation;
+import io.raceproof.protocol.http.RecordedRequest;
+import io.raceproof.protocol.http.RecordedResponse;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Answers the calls of one run that repeat an idempotency key with the first one's receipt. Not
+ * thread-safe.
+ */
+public final class RepeatedKeys {
+  private final Declarations declarations;
+  private final Map<String, Operation> receiptsByKey = new HashMap<>();
+
+  public RepeatedKeys(Declarations declarations) {
+    this.declarations = declarations;
+  }
+
+  /**
+   * Returns the operation whose outcome answers {@code call}. If {@code recorded} had the same key,
+   * it shows how the third party treats a repeat, and stands.
+   */
+  public Operation selectOutcome(Event call, Event recorded) {
+    Operation outcome = recorded.operation();
+    Optional<String> key = findKey(call);
+    if (key.isEmpty() || key.equals(findKey(recorded))) {
+      return outcome;
+    }
+    if (outcome.completion() == Completion.REPLIED
+        && RecordedResponse.decode(outcome.response()).status() / 100 == 2) {
+      receiptsByKey.putIfAbsent(key.get(), outcome);
+    }
+    return receiptsByKey.getOrDefault(key.get(), outcome);
+  }
+
+  private Optional<String> findKey(Event call) {
+    String target = call.operation().target();
+    RecordedRequest request = RecordedRequest.decode(call.operation().request());
+    return declarations
+        .findDependency(request.method(), target + request.getPath())
+        .filter(dependency -> dependency.kind() == Dependency.Kind.EFFECT)
+        .flatMap(effect -> IdempotencyKeys.findKey(target, request, effect.idempotencyKey()));
+  }
+}
