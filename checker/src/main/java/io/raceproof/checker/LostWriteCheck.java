@@ -46,10 +46,50 @@ record LostWriteCheck(Runs runs, Certificate.Claim claim) {
         .or(
             () ->
                 ClaimCheck.require(
+                    runs.listFullReferences().stream()
+                        .noneMatch(serial -> replacesSubjectToo(serial, acknowledged)),
+                    "a serial order replaces the subject too"))
+        .or(
+            () ->
+                ClaimCheck.require(
                     isBusinessData()
                         || (decidesProbe() && acknowledged.stream().anyMatch(this::isExact))
                         || acknowledged.stream().anyMatch(this::holdsOwnData),
                     "the cell holds no data of the client's, decides nothing that needs an exact value and is not business data"));
+  }
+
+  /**
+   * Whether {@code serial} differs only in other cells of the subject's key that all {@code losers}
+   * change.
+   */
+  private boolean replacesSubjectToo(Run serial, List<Integer> losers) {
+    List<Certificate.Difference> differing =
+        runs.certificate().differences().stream()
+            .filter(
+                each ->
+                    each.kind() != Certificate.Difference.Kind.RESPONSE
+                        && !haveSameContents(each, serial, getSuspect()))
+            .toList();
+    return !differing.isEmpty()
+        && !differing.contains(claim.subject())
+        && differing.stream()
+            .allMatch(
+                other ->
+                    other.name().equals(claim.subject().name())
+                        && losers.stream()
+                            .allMatch(
+                                actor ->
+                                    runs.findSoloRun(actor)
+                                        .filter(
+                                            solo ->
+                                                !haveSameContents(other, solo, runs.getSeedRun()))
+                                        .isPresent()));
+  }
+
+  private boolean haveSameContents(Certificate.Difference cell, Run first, Run second) {
+    return runs.streamContents(cell, first)
+        .toList()
+        .equals(runs.streamContents(cell, second).toList());
   }
 
   private boolean isReplacedUnseen(int writeIndex) {

@@ -189,6 +189,27 @@ class ClaimCheckTest {
   }
 
   @Test
+  void lostWriteMustNotBeInACellThatASerialOrderReplacesToo() {
+    Difference theme = new Difference(Difference.Kind.KEY, balance.name(), "theme");
+    Difference edits = new Difference(Difference.Kind.KEY, balance.name(), "edits");
+    lostUpdate.getArray("differences").removeAll().addPOJO(theme).addPOJO(edits);
+    String profile = "{\"theme\":\"%s\",\"edits\":%d}";
+    lostUpdate.setStoredString("seed", profile.formatted("plain", 4));
+    List<Run> references = lostUpdate.getCertificate().references();
+    for (int index = 0; index < references.size(); index++) {
+      List<Integer> actors = references.get(index).actorOrder();
+      lostUpdate.setStoredString(
+          "references/" + index + "/final_state",
+          profile.formatted(
+              actors.get(actors.size() - 1) == 0 ? "dark" : "light", 4 + actors.size()));
+    }
+    lostUpdate.setStoredString("suspect/final_state", profile.formatted("dark", 5));
+    lostUpdate.claimProof(LOST_WRITE, theme);
+
+    lostUpdate.assertDropped("a serial order replaces the subject too");
+  }
+
+  @Test
   void lostWriteMustBeAcknowledged() {
     lostUpdate.claimProof(LOST_WRITE, balance);
     setResponse(lostUpdate, 6, 500);

@@ -21,6 +21,7 @@ import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Resource;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,7 @@ import java.util.stream.Stream;
 public final class HarmOracle {
   private final Context context;
   private final OutcomeJudge judge;
+  private final Predicate<Judgment.Anomalous> isOtherRace;
 
   /** Many schedules end alike, and their experiments need not be repeated. */
   private final Map<Observation, Judgment> judgmentsByOutcome = new LinkedHashMap<>();
@@ -45,10 +47,25 @@ public final class HarmOracle {
   private final Map<Subject, Judgment> judgmentsBySubject = new HashMap<>();
 
   public HarmOracle(Trial trial, Declarations declarations, Laboratory laboratory) {
-    this(trial, declarations, laboratory, Proofs.ALL);
+    this(trial, declarations, laboratory, anomaly -> false);
   }
 
-  HarmOracle(Trial trial, Declarations declarations, Laboratory laboratory, Proofs proofs) {
+  /** A run is judged by a race that {@code isOtherRace} selects only if it shows no further one. */
+  public HarmOracle(
+      Trial trial,
+      Declarations declarations,
+      Laboratory laboratory,
+      Predicate<Judgment.Anomalous> isOtherRace) {
+    this(trial, declarations, laboratory, Proofs.ALL, isOtherRace);
+  }
+
+  HarmOracle(
+      Trial trial,
+      Declarations declarations,
+      Laboratory laboratory,
+      Proofs proofs,
+      Predicate<Judgment.Anomalous> isOtherRace) {
+    this.isOtherRace = isOtherRace;
     context =
         new Context(trial, declarations, laboratory, new Observer(trial, laboratory, declarations));
     judge = new OutcomeJudge(context, proofs);
@@ -165,10 +182,26 @@ public final class HarmOracle {
   }
 
   private Judgment judgeOutcome(Observer observer, Subject suspect, boolean withProofs) {
-    return judge.judgeComparison(
-        compareMasked(context.withObserver(observer), suspect),
-        compareWithIssueOrder(suspect, context.observer()::observeMasked),
-        withProofs);
+    Set<Cell> explained = new HashSet<>();
+    Judgment first = judgeUnexplained(observer, suspect, explained, withProofs);
+    Judgment last = first;
+    while (last instanceof Judgment.Anomalous anomaly && isOtherRace.test(anomaly)) {
+      if (!explained.addAll(judge.listCells(anomaly))) {
+        return first;
+      }
+      last = judgeUnexplained(observer, suspect, explained, withProofs);
+    }
+    return last instanceof Judgment.Harmless || last instanceof Judgment.Benign ? first : last;
+  }
+
+  private Judgment judgeUnexplained(
+      Observer observer, Subject suspect, Set<Cell> explained, boolean withProofs) {
+    Comparison comparison = compareMasked(context.withObserver(observer), suspect);
+    Optional<Comparison> ordered =
+        compareWithIssueOrder(suspect, context.observer()::observeMasked);
+    comparison.excludeCells(explained);
+    ordered.ifPresent(each -> each.excludeCells(explained));
+    return judge.judgeComparison(comparison, ordered, withProofs);
   }
 
   private static Comparison compareMasked(Context context, Subject suspect) {

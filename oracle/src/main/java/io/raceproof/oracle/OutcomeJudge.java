@@ -14,6 +14,7 @@ import io.raceproof.oracle.comparison.cause.Question;
 import io.raceproof.oracle.comparison.cause.Reversals;
 import io.raceproof.oracle.comparison.cause.Violation;
 import io.raceproof.oracle.comparison.cause.WriteCycles;
+import io.raceproof.oracle.comparison.probe.UntestedRepairs;
 import io.raceproof.oracle.outcome.Cell;
 import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.oracle.proof.BrokenInvariant;
@@ -67,9 +68,9 @@ final class OutcomeJudge {
           comparison.listFullRuns().size() == 1
               ? Stream.concat(reversal.stream(), findRace(comparison, benign, applied).stream())
               : Stream.concat(findRace(comparison, benign, applied).stream(), reversal.stream());
-      return races
-          .min(Comparator.comparing(race -> race.proof == null))
-          .map(race -> judgeRace(race, /* withRanking= */ false))
+      Optional<Race> strongest = races.min(Comparator.comparing(race -> race.proof == null));
+      return findUncheckedInvariant(comparison, strongest)
+          .or(() -> strongest.map(race -> judgeRace(race, /* withRanking= */ false)))
           .orElseGet(
               () ->
                   benign
@@ -81,6 +82,30 @@ final class OutcomeJudge {
           "An invariant cannot be evaluated on a key that it covers: " + e.getMessage(),
           "correct the invariant's expression or keys");
     }
+  }
+
+  /** An invariant that may fail in production outweighs a {@code race} without a proof. */
+  private Optional<Judgment> findUncheckedInvariant(Comparison comparison, Optional<Race> race) {
+    return invariants.stream()
+        .filter(unused -> race.filter(found -> found.proof != null).isEmpty())
+        .flatMap(
+            evaluator ->
+                new BrokenInvariant(comparison, evaluator)
+                        .findPlaceholder()
+                        .<Judgment>map(
+                            cell ->
+                                new Judgment.Undecided(
+                                    race.map(found -> found.violation.summary() + ". ").orElse("")
+                                        + "Invariant %s cannot be checked, because the recording does not show %s %s"
+                                            .formatted(
+                                                evaluator.invariant().name(),
+                                                cell.key(),
+                                                cell.field()),
+                                    "have the requests select "
+                                        + cell.field()
+                                        + ", or remove the invariant to decide the race as an anomaly"))
+                        .stream())
+        .findFirst();
   }
 
   Judgment judgeViolation(Comparison comparison, Violation violation) {
@@ -170,6 +195,9 @@ final class OutcomeJudge {
     Race first = null;
     for (Supplier<List<Violation>> search : searches) {
       for (Violation violation : search.get()) {
+        if (comparison.areExcluded(violation.cells())) {
+          continue;
+        }
         Race race = createRace(comparison, violation, applied);
         if (race.proof != null) {
           return Optional.of(race);
@@ -191,14 +219,20 @@ final class OutcomeJudge {
   private Optional<Race> findBrokenInvariant(Comparison comparison) throws CelEvaluationException {
     for (InvariantEvaluator evaluator : invariants) {
       BrokenInvariant statement = new BrokenInvariant(comparison, evaluator);
-      Optional<Violation> violation = statement.findViolation();
+      Optional<Violation> violation =
+          statement.findViolation().filter(found -> !comparison.areExcluded(found.cells()));
       if (violation.isPresent()) {
         return violation.map(
             found ->
                 new Race(
                     comparison,
                     found,
-                    found.cells().isEmpty() ? null : statement.createProof(found)));
+                    found.cells().isEmpty()
+                            || new UntestedRepairs(comparison)
+                                .findFailingJob(found.cells())
+                                .isPresent()
+                        ? null
+                        : statement.createProof(found)));
       }
     }
     return Optional.empty();

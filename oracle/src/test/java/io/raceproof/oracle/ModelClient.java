@@ -1,5 +1,6 @@
 package io.raceproof.oracle;
 
+import io.raceproof.oracle.experiment.Branch;
 import io.raceproof.protocol.clock.Label;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Access;
@@ -22,14 +23,19 @@ import io.raceproof.protocol.http.HttpHeader;
 import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.protocol.http.RecordedResponse;
 import io.raceproof.protocol.run.Perturbation;
+import io.raceproof.protocol.run.Run;
 import io.raceproof.protocol.run.RunStep;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Runs one model request a command at a time, without threads: each step reruns the handler on the
@@ -41,6 +47,10 @@ final class ModelClient {
   /** Ends each command of a locked section after its first. */
   private static final String CONTINUATION_SUFFIX = " (continued)";
 
+  /** A run carries a request's branches in its response's headers, which the oracle ignores. */
+  private static final String BRANCH_HEADER = "x-model-branch";
+
+  private final Set<HttpHeader> branches = new LinkedHashSet<>();
   private final int actor;
   private final int requestIndex;
   private final ModelScenario.Request request;
@@ -82,6 +92,44 @@ final class ModelClient {
     return "refused";
   }
 
+  /** Returns {@code outcome}, and records it as the agent records a branch at {@code siteId}. */
+  boolean takeBranch(int siteId, boolean outcome) {
+    branches.add(new HttpHeader(BRANCH_HEADER, siteId + " " + outcome));
+    return outcome;
+  }
+
+  static Set<Branch> collectBranches(Run run) {
+    return run.streamEvents()
+        .filter(event -> event.kind() == EventKind.ENTRY)
+        .flatMap(
+            entry ->
+                RecordedResponse.decode(entry.operation().response()).headers().stream()
+                    .filter(header -> header.name().equals(BRANCH_HEADER))
+                    .map(header -> header.value().split(" ", 2))
+                    .map(
+                        parts ->
+                            new Branch(
+                                entry.position().traceId(),
+                                Integer.parseInt(parts[0]),
+                                Boolean.parseBoolean(parts[1]))))
+        .collect(Collectors.toSet());
+  }
+
+  /**
+   * If {@code condition} holds, makes a call without a recorded reply, so that the experiment
+   * fails.
+   */
+  String callUnrecordedIf(boolean condition) {
+    if (condition) {
+      throw new MissingReplyException();
+    }
+    return "ok";
+  }
+
+  static final class MissingReplyException extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+  }
+
   boolean isFinished() {
     return finished;
   }
@@ -100,7 +148,8 @@ final class ModelClient {
               "",
               body,
               responseStatus,
-              responseHeaders.toArray(HttpHeader[]::new)),
+              Stream.concat(responseHeaders.stream(), branches.stream())
+                  .toArray(HttpHeader[]::new)),
           List.of(),
           RunStep.Execution.INJECTED);
       finished = true;
@@ -272,19 +321,36 @@ final class ModelClient {
   }
 
   void post(String path, String body, String idempotencyKey, int status) {
+    call(
+        createExchange(
+            "gateway:443",
+            path,
+            List.of(new HttpHeader("idempotency-key", idempotencyKey)),
+            body,
+            "accepted",
+            status),
+        RunStep.Execution.BORROWED);
+  }
+
+  /** Calls the third party at {@code target}, which answered with {@code reply} in production. */
+  String postWithReply(
+      String target, String path, String body, String idempotencyKey, String reply) {
+    call(
+        createExchange(
+            target,
+            path,
+            List.of(new HttpHeader("idempotency-key", idempotencyKey)),
+            body,
+            reply,
+            200),
+        RunStep.Execution.RECORDED);
+    return reply;
+  }
+
+  private void call(Operation exchange, RunStep.Execution execution) {
     replayOrRun(
         () -> {
-          addStep(
-              EventKind.CALL,
-              createExchange(
-                  "gateway:443",
-                  path,
-                  List.of(new HttpHeader("idempotency-key", idempotencyKey)),
-                  body,
-                  "accepted",
-                  status),
-              List.of(),
-              RunStep.Execution.BORROWED);
+          addStep(EventKind.CALL, exchange, List.of(), execution);
           return "";
         });
   }

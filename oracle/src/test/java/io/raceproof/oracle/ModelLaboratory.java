@@ -1,11 +1,13 @@
 package io.raceproof.oracle;
 
+import io.raceproof.oracle.experiment.Branch;
 import io.raceproof.oracle.experiment.Experiment;
 import io.raceproof.oracle.experiment.Laboratory;
 import io.raceproof.oracle.experiment.Probe;
 import io.raceproof.oracle.experiment.Reader;
 import io.raceproof.oracle.experiment.Subject;
 import io.raceproof.oracle.experiment.Trial;
+import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.Trace;
@@ -16,9 +18,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -29,6 +34,7 @@ final class ModelLaboratory implements Laboratory {
   private final List<ModelScenario.Request> requests;
   private final List<Integer> actors;
   private final boolean withPages;
+  private final Set<Resource> placeholders = new HashSet<>();
   private final List<List<Integer>> interleavings = new ArrayList<>();
   private final Map<Resource, List<Reader>> readers = new HashMap<>();
   private final Map<String, List<Reader>> readersByPattern = new HashMap<>();
@@ -41,6 +47,11 @@ final class ModelLaboratory implements Laboratory {
     actors = IntStream.range(0, requests.size()).boxed().toList();
   }
 
+  /** Marks the seeded value of {@code name} as invented. */
+  void addPlaceholder(String name) {
+    placeholders.add(ModelStore.toResource(name));
+  }
+
   Trial createTrial(boolean ordered) {
     return createTrial(ordered, "contested");
   }
@@ -50,7 +61,8 @@ final class ModelLaboratory implements Laboratory {
         createStore().takeSnapshot(),
         streamOrders(List.of()).skip(1).toList(),
         ordered ? actors : List.of(),
-        ModelStore.toResource(contestedKey));
+        ModelStore.toResource(contestedKey),
+        placeholders);
   }
 
   List<Subject.Suspect> listInterleavings(List<Integer> firstSteps) {
@@ -63,6 +75,14 @@ final class ModelLaboratory implements Laboratory {
 
   @Override
   public Optional<Run> runExperiment(Experiment experiment) {
+    try {
+      return Optional.of(performExperiment(experiment));
+    } catch (ModelClient.MissingReplyException e) {
+      return Optional.empty();
+    }
+  }
+
+  private Run performExperiment(Experiment experiment) {
     ModelStore store = createStore();
     experiment.seedEdits().forEach(store::applyEdit);
     List<Integer> order = actors;
@@ -90,7 +110,34 @@ final class ModelLaboratory implements Laboratory {
     for (Probe probe : experiment.probes()) {
       run = runProbe(store, probe, experiment.perturbation());
     }
-    return Optional.of(run);
+    return run;
+  }
+
+  /** Creates a laboratory with one request for each argument, which ends its URI. */
+  static ModelLaboratory of(
+      Map<String, String> seed,
+      String uriPrefix,
+      List<String> arguments,
+      BiFunction<ModelClient, String, String> handler) {
+    return new ModelLaboratory(
+        seed,
+        arguments.stream()
+            .map(
+                argument ->
+                    new ModelScenario.Request(
+                        uriPrefix + argument, client -> handler.apply(client, argument)))
+            .toList(),
+        false);
+  }
+
+  List<Judgment> judgeInterleavings(Declarations declarations) {
+    HarmOracle oracle = new HarmOracle(createTrial(false), declarations, this);
+    return listInterleavings(List.of()).stream().map(oracle::completeJudgment).toList();
+  }
+
+  @Override
+  public Set<Branch> findBranches(Subject subject) {
+    return ModelClient.collectBranches(runExperiment(Experiment.of(subject)).orElseThrow());
   }
 
   @Override

@@ -86,9 +86,11 @@ final class ModelStore {
                     StoredValue.ofScalar(Bytes.ofUtf8(value)),
                     key.startsWith("expiring:") || expiringKeys.contains(key)
                         ? 3_600_000
-                        : key.startsWith("brief:")
-                            ? 60_000
-                            : key.startsWith("retained:") ? 86_400_000 : 0)));
+                        : key.startsWith("unprobed:")
+                            ? StoreState.Entry.UNKNOWN_TTL_MILLIS
+                            : key.startsWith("brief:")
+                                ? 60_000
+                                : key.startsWith("retained:") ? 86_400_000 : 0)));
     hashes.forEach(
         (key, fields) ->
             entries.add(

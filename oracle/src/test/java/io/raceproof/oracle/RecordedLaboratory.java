@@ -1,5 +1,6 @@
 package io.raceproof.oracle;
 
+import io.raceproof.oracle.experiment.Branch;
 import io.raceproof.oracle.experiment.Experiment;
 import io.raceproof.oracle.experiment.Laboratory;
 import io.raceproof.oracle.experiment.Reader;
@@ -16,6 +17,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Answers the oracle from a {@link TrialRecord}. An experiment that was not recorded fails. */
 final class RecordedLaboratory implements Laboratory {
@@ -47,7 +50,12 @@ final class RecordedLaboratory implements Laboratory {
   /** Returns the strongest judgment of the recorded suspect runs. */
   Judgment judgeTrial(Proofs proofs, Declarations added) {
     HarmOracle oracle =
-        new HarmOracle(record.trial(), added.withFallback(record.declarations()), this, proofs);
+        new HarmOracle(
+            record.trial(),
+            added.withFallback(record.declarations()),
+            this,
+            proofs,
+            anomaly -> false);
     return oracle.completeJudgment(
         runs.keySet().stream()
             .map(Experiment::subject)
@@ -65,6 +73,15 @@ final class RecordedLaboratory implements Laboratory {
   @Override
   public Optional<Run> runExperiment(Experiment experiment) {
     return Optional.ofNullable(runs.get(experiment));
+  }
+
+  @Override
+  public Set<Branch> findBranches(Subject subject) {
+    return record.results().stream()
+        .filter(
+            result -> result.branches() != null && result.experiment().subject().equals(subject))
+        .flatMap(result -> result.branches().stream())
+        .collect(Collectors.toSet());
   }
 
   @Override

@@ -5,6 +5,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -43,7 +44,14 @@ public final class ComparisonLog {
   /** By the low bits of the site's id. Unsynchronized, because the limit need not be exact. */
   private static final byte[] HIT_COUNTS = new byte[1 << 16];
 
+  /** As {@link #HIT_COUNTS}, for each outcome of a test. */
+  private static final byte[] TEST_HIT_COUNTS = new byte[1 << 16];
+
   private static final List<Comparison> COMPARISONS = new ArrayList<>();
+
+  /** Apart from the comparisons, so that neither uses up the other's limit. Guarded by them. */
+  private static final Set<Comparison> TESTS = new LinkedHashSet<>();
+
   private static volatile LongSupplier currentTraceId = () -> 0;
 
   private ComparisonLog() {}
@@ -53,11 +61,14 @@ public final class ComparisonLog {
     currentTraceId = source;
   }
 
-  /** Returns the comparisons since the previous call, in order. */
+  /** Returns the comparisons since the previous call, in order, and then the distinct tests. */
   public static List<Comparison> takeComparisons() {
     synchronized (COMPARISONS) {
-      List<Comparison> taken = List.copyOf(COMPARISONS);
+      List<Comparison> taken = new ArrayList<>(COMPARISONS);
+      taken.addAll(TESTS);
       COMPARISONS.clear();
+      TESTS.clear();
+      Arrays.fill(TEST_HIT_COUNTS, (byte) 0);
       Arrays.fill(HIT_COUNTS, (byte) 0);
       return taken;
     }
@@ -118,12 +129,37 @@ public final class ComparisonLog {
     }
   }
 
+  public static void recordTest(boolean outcome, int siteId) {
+    if (admitHit(TEST_HIT_COUNTS, 2 * siteId + (outcome ? 1 : 0))) {
+      Comparison test =
+          new Comparison(
+              currentTraceId.getAsLong(),
+              siteId,
+              Comparison.Operator.TEST,
+              Boolean.toString(outcome),
+              "true");
+      synchronized (COMPARISONS) {
+        if (TESTS.size() < MAX_COMPARISON_COUNT) {
+          TESTS.add(test);
+        }
+      }
+    }
+  }
+
+  public static void recordNullTest(@Nullable Object value, int siteId) {
+    recordTest(value == null, siteId);
+  }
+
   private static boolean admitHit(int siteId) {
-    int index = siteId & (HIT_COUNTS.length - 1);
-    if (HIT_COUNTS[index] >= MAX_HIT_COUNT) {
+    return admitHit(HIT_COUNTS, siteId);
+  }
+
+  private static boolean admitHit(byte[] hitCounts, int siteId) {
+    int index = siteId & (hitCounts.length - 1);
+    if (hitCounts[index] >= MAX_HIT_COUNT) {
       return false;
     }
-    HIT_COUNTS[index]++;
+    hitCounts[index]++;
     return currentTraceId.getAsLong() != 0;
   }
 

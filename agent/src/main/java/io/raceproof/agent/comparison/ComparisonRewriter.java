@@ -67,6 +67,11 @@ final class ComparisonRewriter extends MethodNode {
         previous = instruction;
       }
     }
+    tryCatchBlocks.stream()
+        .filter(block -> block.type != null)
+        .map(block -> findNext(block.handler))
+        .distinct()
+        .forEach(handler -> instructions.insertBefore(handler, recordTest(Opcodes.ICONST_1)));
     maxStack += ADDED_STACK_SLOTS;
     accept(output);
   }
@@ -76,15 +81,19 @@ final class ComparisonRewriter extends MethodNode {
       AbstractInsnNode instruction, @Nullable AbstractInsnNode previous) {
     int opcode = instruction.getOpcode();
     if (opcode >= Opcodes.IFEQ && opcode <= Opcodes.IFLE) {
-      return isTestResult(previous)
-          ? new InsnList()
-          : recordOperands(Type.INT_TYPE, findOperator(instruction), Opcodes.DUP, Opcodes.ICONST_0);
+      return isBoolean(previous)
+          ? recordTest(Opcodes.DUP)
+          : isComparisonResult(previous)
+              ? new InsnList()
+              : recordOperands(
+                  Type.INT_TYPE, findOperator(instruction), Opcodes.DUP, Opcodes.ICONST_0);
     }
     if (opcode >= Opcodes.IF_ICMPEQ && opcode <= Opcodes.IF_ICMPLE) {
       return recordPair(Type.INT_TYPE, findOperator(instruction));
     }
     return switch (opcode) {
       case Opcodes.IF_ACMPEQ, Opcodes.IF_ACMPNE -> recordPair(Type.getType(OBJECT), Operator.EQUAL);
+      case Opcodes.IFNULL, Opcodes.IFNONNULL -> recordNullTest();
       case Opcodes.LCMP -> recordPair(Type.LONG_TYPE, findOperator(findNext(instruction)));
       case Opcodes.DCMPL, Opcodes.DCMPG ->
           recordPair(Type.DOUBLE_TYPE, findOperator(findNext(instruction)));
@@ -157,6 +166,23 @@ final class ComparisonRewriter extends MethodNode {
     return code;
   }
 
+  /** {@code loadOpcode} puts the outcome on the stack. */
+  private InsnList recordTest(int loadOpcode) {
+    InsnList code = new InsnList();
+    code.add(new InsnNode(loadOpcode));
+    code.add(createSiteId());
+    code.add(invokeLog("recordTest", "(ZI)V"));
+    return code;
+  }
+
+  private InsnList recordNullTest() {
+    InsnList code = new InsnList();
+    code.add(new InsnNode(Opcodes.DUP));
+    code.add(createSiteId());
+    code.add(invokeLog("recordNullTest", "(" + OBJECT + "I)V"));
+    return code;
+  }
+
   private InsnList recordSwitch(List<String> labels, boolean boxesValue) {
     InsnList code = new InsnList();
     if (labels.isEmpty()) {
@@ -209,16 +235,23 @@ final class ComparisonRewriter extends MethodNode {
     return labels;
   }
 
-  /** Whether {@code instruction} pushes a boolean, or the result of a recorded comparison. */
-  private static boolean isTestResult(@Nullable AbstractInsnNode instruction) {
+  private static boolean isBoolean(@Nullable AbstractInsnNode instruction) {
     if (instruction instanceof MethodInsnNode call) {
-      return call.desc.endsWith(")Z") || call.name.startsWith("compare");
+      return call.desc.endsWith(")Z");
     }
     if (instruction instanceof FieldInsnNode field) {
       return field.desc.equals("Z");
     }
+    return instruction != null && instruction.getOpcode() == Opcodes.INSTANCEOF;
+  }
+
+  /** Whether {@code instruction} pushes the result of a recorded comparison. */
+  private static boolean isComparisonResult(@Nullable AbstractInsnNode instruction) {
+    if (instruction instanceof MethodInsnNode call) {
+      return call.name.startsWith("compare");
+    }
     int opcode = instruction == null ? Opcodes.NOP : instruction.getOpcode();
-    return opcode == Opcodes.INSTANCEOF || (opcode >= Opcodes.LCMP && opcode <= Opcodes.DCMPG);
+    return opcode >= Opcodes.LCMP && opcode <= Opcodes.DCMPG;
   }
 
   /** A result that no branch tests at once may be used in any way, as an equality's is. */

@@ -48,6 +48,14 @@ class ComparisonRewriterTest {
       return tiers.contains(tier);
     }
 
+    public static int parseStatus(String text) {
+      try {
+        return text == null || text.isEmpty() ? 0 : Integer.parseInt(text);
+      } catch (NumberFormatException e) {
+        return -1;
+      }
+    }
+
     public static int countUpTo(int limit) {
       int count = 0;
       while (count < limit) {
@@ -97,6 +105,17 @@ class ComparisonRewriterTest {
             "basic EQUAL trial",
             "basic EQUAL partner",
             "MONDAY EQUAL SUNDAY");
+  }
+
+  @Test
+  void recordsEachOutcomeOfATestOnceAndEachCaughtException() throws Exception {
+    assertThat(invokeRewritten("parseStatus", "7")).isEqualTo(7);
+    assertThat(invokeRewritten("parseStatus", "8")).isEqualTo(8);
+    assertThat(takeDescriptions()).containsExactly("false TEST true", "false TEST true");
+
+    assertThat(invokeRewritten("parseStatus", "x")).isEqualTo(-1);
+    assertThat(takeDescriptions())
+        .containsExactly("false TEST true", "false TEST true", "true TEST true");
   }
 
   @Test

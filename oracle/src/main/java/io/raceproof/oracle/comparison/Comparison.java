@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,7 @@ public final class Comparison {
   private final Map<Observation, List<Cell>> differences = new LinkedHashMap<>();
   private final Map<Observation, List<Cell>> leftovers = new HashMap<>();
   private final Map<Integer, Acceptance> acceptances = new HashMap<>();
+  private final Set<Cell> excludedCells = new HashSet<>();
   private @Nullable Inputs inputs;
   private @Nullable DependencyGraph graph;
   private @Nullable Set<List<Object>> serialSteps;
@@ -458,6 +460,17 @@ public final class Comparison {
     return differences.values().stream().anyMatch(List::isEmpty);
   }
 
+  /** Leaves {@code cells} to another race of the same run. */
+  public void excludeCells(Set<Cell> cells) {
+    excludedCells.addAll(cells);
+    removeDifferences(cells::contains);
+  }
+
+  /** Whether there are {@code cells}, and all of them are left to another race. */
+  public boolean areExcluded(List<Cell> cells) {
+    return !cells.isEmpty() && excludedCells.containsAll(cells);
+  }
+
   /** Returns whether there was such a difference. */
   public boolean removeDifferences(Predicate<Cell> harmless) {
     boolean removed = false;
@@ -515,6 +528,7 @@ public final class Comparison {
                         || !event.accesses().isEmpty()
                         || !event.messages().isEmpty())
             .anyMatch(event -> !serialSites.contains(event.site().frames()))
+        || new ContentionBranches(this).hasReaction()
         || StoredConstants.hasOtherConstant(
             suspect.getRun(), streamSerialRuns().map(Observation::getRun));
   }

@@ -5,10 +5,12 @@ import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.oracle.outcome.OutsideCall;
 import io.raceproof.oracle.outcome.Tokens;
 import io.raceproof.protocol.event.Site;
+import java.math.BigDecimal;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -60,7 +62,7 @@ public final class Phrases {
   public static String describeActualValue(Comparison comparison, Cell cell) {
     return describeCell(cell)
         + describeVerb(comparison, cell)
-        + describeValue(cell, comparison.getSuspect());
+        + describeValue(comparison, cell, comparison.getSuspect());
   }
 
   public static String describeVerb(Comparison comparison, Cell cell) {
@@ -72,7 +74,7 @@ public final class Phrases {
   private static String describeExpectedValues(Comparison comparison, Cell cell) {
     return comparison.listReferences().stream()
         .filter(reference -> !reference.agreesOn(cell, comparison.getSuspect()))
-        .map(reference -> describeValue(cell, reference))
+        .map(reference -> describeValue(comparison, cell, reference))
         .distinct()
         .collect(Collectors.joining(" or "));
   }
@@ -121,10 +123,20 @@ public final class Phrases {
     return count == 1 ? "once" : count == 2 ? "twice" : count + " times";
   }
 
-  public static String describeValue(Cell cell, Observation run) {
+  public static String describeValue(Comparison comparison, Cell cell, Observation run) {
     String value = run.getValue(cell);
     if (cell.element() != null) {
       return describeCount(run.findNumber(cell).orElseThrow().longValue());
+    }
+    Optional<BigDecimal> change =
+        Tokens.parseNumber(value)
+            .filter(unused -> comparison.getTrial().placeholders().contains(cell.resource()))
+            .flatMap(end -> comparison.getSeed().findNumber(cell).map(end::subtract));
+    if (change.isPresent()) {
+      return "its unknown start value"
+          + (change.get().signum() == 0
+              ? ""
+              : (change.get().signum() < 0 ? " - " : " + ") + change.get().abs().toPlainString());
     }
     return value == null ? "absent" : value.isEmpty() ? "present" : abbreviateText(value);
   }

@@ -3,6 +3,7 @@ package io.raceproof.oracle.comparison;
 import io.raceproof.oracle.comparison.probe.Decisions;
 import io.raceproof.oracle.outcome.Cell;
 import io.raceproof.oracle.outcome.StepAccess;
+import io.raceproof.oracle.outcome.Ternary;
 import io.raceproof.oracle.outcome.Tokens;
 import io.raceproof.protocol.event.AccessType;
 import java.util.List;
@@ -70,7 +71,12 @@ public record WorkCounts(Comparison comparison) {
             || (!undisturbedPath
                 && (shared || (allAccepted && addsEvent(cell)))
                 && !new RepeatedCompletion(comparison).writesCell(cell)))
-        && new Decisions(comparison).findDependentDecision(List.of(cell)).isEmpty();
+        && comparison
+                .getObserver()
+                .evaluate(
+                    () ->
+                        new Decisions(comparison).findDependentDecision(List.of(cell)).isPresent())
+            == Ternary.NO;
   }
 
   /**

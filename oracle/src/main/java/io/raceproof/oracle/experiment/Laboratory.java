@@ -5,6 +5,7 @@ import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.run.Run;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** All that the oracle learns beyond a {@link Trial}. Equal arguments give equal results. */
 public interface Laboratory {
@@ -13,6 +14,11 @@ public interface Laboratory {
    * steps of the last one, as actor 0.
    */
   Optional<Run> runExperiment(Experiment experiment);
+
+  /**
+   * Returns the recorded branches of a serial or suspect run. Libraries' branches are not recorded.
+   */
+  Set<Branch> findBranches(Subject subject);
 
   List<Reader> findReaders(Resource key);
 

@@ -4,6 +4,8 @@ import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.run.StoreState;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -14,12 +16,19 @@ import java.util.stream.Stream;
  * @param issueOrder the causal order in which the actors' conflicting operations were issued, where
  *     one exists and nothing enforces it
  * @param contested the witness's key, whose harm is preferred when a run has several
+ * @param placeholders the cells of {@code seed} whose values are invented; a stored trial may omit
+ *     them
  */
 public record Trial(
     StoreState seed,
     List<List<Integer>> serialOrders,
     List<Integer> issueOrder,
-    Resource contested) {
+    Resource contested,
+    Set<Resource> placeholders) {
+  public Trial {
+    placeholders = Set.copyOf(Objects.requireNonNullElse(placeholders, Set.of()));
+  }
+
   public List<Integer> listActors() {
     return serialOrders.stream().flatMap(List::stream).distinct().sorted().toList();
   }

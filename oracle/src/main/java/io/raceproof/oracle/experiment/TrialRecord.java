@@ -4,6 +4,7 @@ import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.run.Run;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +20,8 @@ public record TrialRecord(
     List<KeyFacts> keys,
     List<String> pathParameters,
     String verdict) {
-  public record Result(Experiment experiment, @Nullable Run run) {}
+  /** {@code branches} is null unless they were recorded. */
+  public record Result(Experiment experiment, @Nullable Run run, @Nullable Set<Branch> branches) {}
 
   /** {@code readers} is null unless they were requested. */
   public record KeyFacts(Resource key, String pattern, @Nullable List<Reader> readers) {}

@@ -22,6 +22,9 @@ import java.util.stream.Stream;
  * @param actions the writes and outside calls that it made
  */
 public record Behavior(List<RunStep> steps, Map<String, String> answer, Set<Action> actions) {
+  /** A shorter number in a reply may be a result code. */
+  private static final int MIN_ID_LENGTH = 6;
+
   /**
    * A write or call, without its values.
    *
@@ -95,7 +98,7 @@ public record Behavior(List<RunStep> steps, Map<String, String> answer, Set<Acti
 
   /**
    * Whether the answers differ in more than the numbers and ids that the stores returned to this
-   * actor.
+   * actor, and the ids that third parties did.
    */
   public boolean hasOtherDecision(Behavior other) {
     Set<String> storedWords =
@@ -103,6 +106,14 @@ public record Behavior(List<RunStep> steps, Map<String, String> answer, Set<Acti
             streamEvents()
                 .filter(event -> event.kind() == EventKind.COMMAND)
                 .map(event -> event.operation().response().toUtf8()));
+    steps.stream()
+        .filter(
+            step ->
+                step.event().kind() == EventKind.CALL && step.execution() != RunStep.Execution.LIVE)
+        .flatMap(step -> Messages.listResults(step.event()).stream())
+        .flatMap(leaf -> Tokens.streamWords(leaf.value()))
+        .filter(word -> word.length() >= MIN_ID_LENGTH)
+        .forEach(storedWords::add);
     return listAnswerDifferences(other).stream()
         .anyMatch(
             name -> {

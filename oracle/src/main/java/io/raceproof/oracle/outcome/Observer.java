@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,7 @@ public final class Observer {
   private final Map<Experiment, Optional<Observation>> maskedObservations = new HashMap<>();
   private final MaskedValues maskedValues = new MaskedValues();
   private final Set<Cell> dataCells = new HashSet<>();
+  private int failureCount;
   private @Nullable Set<Cell> unmaskedCells;
   private @Nullable Map<Cell, StateEdit> counterShifts;
 
@@ -118,8 +120,21 @@ public final class Observer {
     return new Observation(Subject.SEED, run, run, rawSettings);
   }
 
+  /** Runs {@code search}, whose experiments must use this observer. */
+  public Ternary evaluate(BooleanSupplier search) {
+    int earlierCount = failureCount;
+    return search.getAsBoolean()
+        ? Ternary.YES
+        : failureCount == earlierCount ? Ternary.NO : Ternary.UNKNOWN;
+  }
+
   /** Observes a run with nothing masked, which needs no repetition. */
   public Optional<Observation> observeRaw(Experiment experiment) {
+    return countFailure(tryRaw(experiment));
+  }
+
+  /** As {@link #observeRaw(Experiment)}, for a guess whose failure leaves nothing unknown. */
+  public Optional<Observation> tryRaw(Experiment experiment) {
     return rawObservations.computeIfAbsent(
         experiment,
         unused ->
@@ -128,14 +143,20 @@ public final class Observer {
                 .map(run -> new Observation(experiment.subject(), run, run, rawSettings)));
   }
 
+  private Optional<Observation> countFailure(Optional<Observation> observation) {
+    failureCount += observation.isEmpty() ? 1 : 0;
+    return observation;
+  }
+
   public Observation observeRaw(Subject subject) {
     return observeRaw(Experiment.of(subject)).orElseThrow();
   }
 
   public Optional<Observation> observeMasked(Experiment experiment) {
-    return maskedObservations.computeIfAbsent(
-        experiment,
-        unused -> laboratory.runExperiment(experiment).map(run -> maskRun(experiment, run)));
+    return countFailure(
+        maskedObservations.computeIfAbsent(
+            experiment,
+            unused -> laboratory.runExperiment(experiment).map(run -> maskRun(experiment, run))));
   }
 
   /** Masks only the noise that other runs have shown, which needs no repetition. */
@@ -245,7 +266,7 @@ public final class Observer {
                         position.add(SEQUENCE_SHIFT).toPlainString()))
             .filter(
                 edit ->
-                    observeRaw(serial.toExperiment().withSeedEdits(List.of(edit)))
+                    tryRaw(serial.toExperiment().withSeedEdits(List.of(edit)))
                         .filter(
                             shifted ->
                                 haveSameWrites(serial.getRun(), shifted.getRun())
@@ -353,7 +374,7 @@ public final class Observer {
                                     .noneMatch(solo -> solo.collectWords(cell).contains(word))))
         .filter(
             cell ->
-                observeRaw(shiftSequences(experiment))
+                tryRaw(shiftSequences(experiment))
                     .filter(repeated -> repeated.agreesOn(cell, raw))
                     .isPresent())
         .toList();

@@ -12,11 +12,14 @@ import io.raceproof.oracle.outcome.Cell;
 import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.oracle.outcome.StepAccess;
 import io.raceproof.payload.DisplayText;
+import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.finding.ProofKind;
 import io.raceproof.protocol.run.StoreState;
 import io.raceproof.protocol.run.StoredValue;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * A declared expression holds after every serial order or, if it is monotonic, after one. It fails
@@ -25,6 +28,9 @@ import java.util.Optional;
 public record BrokenInvariant(Comparison comparison, InvariantEvaluator evaluator) {
   /** Throws if the expression cannot be evaluated on a matching key. */
   public Optional<Violation> findViolation() throws CelEvaluationException {
+    if (findPlaceholder().isPresent()) {
+      return Optional.empty();
+    }
     for (StoreState.Entry entry : listEntries(comparison.getSuspect())) {
       if (!holdsAfter(comparison.getSuspect(), entry)
           && holdsSerially(entry)
@@ -33,6 +39,30 @@ public record BrokenInvariant(Comparison comparison, InvariantEvaluator evaluato
       }
     }
     return Optional.empty();
+  }
+
+  /**
+   * Finds an invented value that the expression names, in a key where the race changes a value that
+   * it names. Neither result of the expression then holds for production.
+   */
+  public Optional<Resource> findPlaceholder() {
+    Set<String> names = Set.copyOf(List.of(evaluator.invariant().expression().split("\\W+")));
+    List<Cell> changed =
+        listCells().stream().filter(cell -> names.contains(cell.resource().field())).toList();
+    return comparison.getTrial().placeholders().stream()
+        .filter(placeholder -> names.contains(placeholder.field()))
+        .filter(
+            placeholder ->
+                changed.stream().anyMatch(cell -> cell.getKey().equals(placeholder.withoutField())))
+        .filter(
+            unused ->
+                comparison
+                    .streamFullRuns()
+                    .noneMatch(
+                        serial ->
+                            changed.stream()
+                                .allMatch(cell -> serial.agreesOn(cell, comparison.getSuspect()))))
+        .min(Comparator.comparing(Resource::key).thenComparing(Resource::field));
   }
 
   public ProvenHarm createProof(Violation violation) {

@@ -12,6 +12,7 @@ import io.raceproof.oracle.outcome.Leaf;
 import io.raceproof.oracle.outcome.Messages;
 import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.oracle.outcome.OutsideCall;
+import io.raceproof.oracle.outcome.Timestamps;
 import io.raceproof.oracle.outcome.Tokens;
 import io.raceproof.protocol.config.Dependency;
 import io.raceproof.protocol.event.KeyPattern;
@@ -25,6 +26,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -33,6 +35,9 @@ import java.util.stream.Stream;
  * request that arrives twice makes a later request or job move more than after every serial order.
  */
 record DuplicateEffect(Comparison comparison, Violation violation) {
+  private static final Pattern ID_NAME = Pattern.compile("(.*[._])?(id|location)|.*I[dD]");
+  private static final int MIN_RECEIPT_LENGTH = 8;
+
   Optional<ProvenHarm> findProof() {
     return (violation.kind() == Violation.Kind.REPEATED_EFFECT
             ? findRepeatedCall()
@@ -91,7 +96,7 @@ record DuplicateEffect(Comparison comparison, Violation violation) {
     if (!comparison.haveSameIntent()
         || wins.refusals().size() < comparison.listFullRuns().size()
         || wins.listCheckedCells().stream().anyMatch(new SingleUse(wins)::mayCount)
-        || wins.isLimitedInTime()
+        || wins.mayBeLimitedInTime()
         || comparison.streamAllRuns().flatMap(Effects::streamAccepted).findAny().isPresent()
         || comparison.getContext().declarations().dependencies().stream()
             .noneMatch(dependency -> dependency.kind() == Dependency.Kind.EFFECT)) {
@@ -197,19 +202,34 @@ record DuplicateEffect(Comparison comparison, Violation violation) {
 
   /**
    * Whether production accepted each call, and did not answer them with one and the same receipt.
+   * Replies that share an id may differ in the id of their transmission, so only a different {@code
+   * id} field outweighs a shared one.
    */
   private static boolean haveOwnReceipts(List<OutsideCall> calls) {
-    Set<List<Leaf>> replies =
-        calls.stream()
-            .map(call -> Messages.listResults(call.getEvent()))
-            .collect(Collectors.toSet());
-    Set<String> receiptWords =
-        replies.iterator().next().stream()
-            .flatMap(leaf -> Inputs.collectVariableWords(leaf.value()).stream())
-            .filter(word -> !word.matches("0+|20[0-2]"))
-            .collect(Collectors.toSet());
+    List<List<Leaf>> replies =
+        calls.stream().map(call -> Messages.listResults(call.getEvent())).toList();
+    Map<Boolean, List<Leaf>> leavesBySharing =
+        replies.get(0).stream()
+            .collect(
+                Collectors.partitioningBy(
+                    leaf -> replies.stream().allMatch(reply -> reply.contains(leaf))));
+    boolean identical = replies.stream().distinct().count() == 1;
+    Set<String> echoedWords = calls.get(0).collectArgumentWords();
     return calls.stream().allMatch(call -> call.step().execution() == RunStep.Execution.RECORDED)
-        && (replies.size() > 1 || calls.get(0).collectArgumentWords().containsAll(receiptWords));
+        && (leavesBySharing.getOrDefault(false, List.of()).stream()
+                .anyMatch(leaf -> leaf.getName().equals("id"))
+            || leavesBySharing.getOrDefault(true, List.of()).stream()
+                .filter(leaf -> identical || mayBeReceipt(leaf))
+                .flatMap(leaf -> Inputs.collectVariableWords(leaf.value()).stream())
+                .allMatch(word -> word.matches("0+|20[0-2]") || echoedWords.contains(word)));
+  }
+
+  /** Separate charges share their fees, codes and dates too. */
+  private static boolean mayBeReceipt(Leaf leaf) {
+    return ID_NAME.matcher(leaf.getName()).matches()
+        || (leaf.value().length() >= MIN_RECEIPT_LENGTH
+            && Timestamps.streamInstants(leaf.value()).findAny().isEmpty()
+            && !leaf.field().endsWith("status"));
   }
 
   private static Certificate.Difference nameEffect(OutsideCall call, String argument) {

@@ -13,6 +13,7 @@ import io.raceproof.oracle.outcome.Behavior;
 import io.raceproof.oracle.outcome.Cell;
 import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.oracle.outcome.StepAccess;
+import io.raceproof.oracle.outcome.Ternary;
 import io.raceproof.oracle.outcome.Tokens;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.finding.ProofKind;
@@ -36,7 +37,7 @@ record LostWrite(Comparison comparison, Violation violation) {
     }
     Edge edge = violation.edges().get(0);
     int victim = dropped ? edge.getActor() : edge.target().getActor();
-    List<Cell> lost =
+    List<Cell> replaced =
         violation.cells().stream()
             .filter(
                 cell ->
@@ -44,6 +45,8 @@ record LostWrite(Comparison comparison, Violation violation) {
                         && !comparison.getSoloRun(victim).agreesOn(cell, comparison.getSeed())
                         && (dropped ? isRefusedByStore(cell, victim) : isReplaced(cell, victim)))
             .toList();
+    List<Cell> lost =
+        replaced.stream().filter(cell -> !isReplacedSerially(cell, replaced)).toList();
     if (lost.isEmpty()
         || !comparison.isToldOfSuccess(victim)
         || comparison.matchesReference()
@@ -85,6 +88,23 @@ record LostWrite(Comparison comparison, Violation violation) {
                             new ExactCount(comparison, cell, victim)
                                 .findDecision().map(exact -> createProof(cell, exact)).stream())
                     .findFirst());
+  }
+
+  /**
+   * Whether a serial order ends with the same value in {@code cell}, and differs only in other
+   * {@code replaced} cells. Those are then the lost ones, as a count of edits beside a setting is.
+   */
+  private boolean isReplacedSerially(Cell cell, List<Cell> replaced) {
+    Observation suspect = comparison.getSuspect();
+    return comparison
+        .streamFullRuns()
+        .filter(comparison.listReferences()::contains)
+        .filter(serial -> serial.agreesOn(cell, suspect))
+        .anyMatch(
+            serial ->
+                violation.cells().stream()
+                    .allMatch(
+                        other -> replaced.contains(other) || serial.agreesOn(other, suspect)));
   }
 
   private ProvenHarm createProof(Cell cell, Contrast decision) {
@@ -205,7 +225,8 @@ record LostWrite(Comparison comparison, Violation violation) {
                     .anyMatch(access -> access.getType().isRead())
                 && (comparison.getSeed().findNumber(cell).orElseThrow().signum() != 0
                     || combinesChanges(cell)))
-            || (amounts.keepsDelta() && !amounts.isClampedAtZero()));
+            || (amounts.keepsDelta()
+                && comparison.getObserver().evaluate(amounts::isClampedAtZero) == Ternary.NO));
   }
 
   /**

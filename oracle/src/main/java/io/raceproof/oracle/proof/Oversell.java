@@ -10,6 +10,7 @@ import io.raceproof.oracle.comparison.cause.Violation;
 import io.raceproof.oracle.outcome.Cell;
 import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.oracle.outcome.StepAccess;
+import io.raceproof.oracle.outcome.Ternary;
 import io.raceproof.protocol.finding.Harm;
 import io.raceproof.protocol.finding.ProofKind;
 import java.math.BigDecimal;
@@ -31,7 +32,7 @@ record Oversell(Comparison comparison, Violation violation, DoubleWins wins) {
     if (violation.kind().getHarm() == Harm.ORDER_VIOLATION
         || !acceptsRefusedClients()
         || wins.refusals().stream().anyMatch(Refusal::limitsRate)
-        || wins.isLimitedInTime()) {
+        || wins.mayBeLimitedInTime()) {
       return Optional.empty();
     }
     return findNegativeQuantity()
@@ -103,7 +104,12 @@ record Oversell(Comparison comparison, Violation violation, DoubleWins wins) {
   private boolean hasZeroAsBound(Cell cell) {
     return comparison
         .streamActors()
-        .noneMatch(actor -> new Amounts(comparison, cell, actor).overdrawsAlone());
+        .allMatch(
+            actor ->
+                comparison
+                        .getObserver()
+                        .evaluate(new Amounts(comparison, cell, actor)::overdrawsAlone)
+                    == Ternary.NO);
   }
 
   private boolean losesStatedAmount(Cell cell) {

@@ -45,12 +45,12 @@ public record Proofs(Set<ProofKind> kinds) {
 
   /**
    * Whether a recorded job or writing request does work after the suspect run that it does after no
-   * serial order.
+   * serial order, or fails only then.
    */
   static boolean hasLaterReaction(Comparison comparison, List<Cell> cells) {
-    return new Probes(comparison)
-        .streamContinuations(
-            Stream.concat(cells.stream(), comparison.listDifferences().stream()).toList())
-        .anyMatch(Continuation::isReaction);
+    Probes probes = new Probes(comparison);
+    List<Cell> all = Stream.concat(cells.stream(), comparison.listDifferences().stream()).toList();
+    return probes.streamContinuations(all).anyMatch(Continuation::isReaction)
+        || probes.findFailingReader(all, Probes::mayWrite).isPresent();
   }
 }

@@ -7,10 +7,13 @@ import io.raceproof.oracle.comparison.cause.DoubleWins;
 import io.raceproof.oracle.comparison.cause.Effects;
 import io.raceproof.oracle.comparison.probe.Decisions;
 import io.raceproof.oracle.outcome.Cell;
+import io.raceproof.oracle.outcome.Leaf;
+import io.raceproof.oracle.outcome.Messages;
 import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.oracle.outcome.OutsideCall;
 import io.raceproof.oracle.outcome.Tokens;
 import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.run.StoreState;
 import java.math.BigDecimal;
 import java.util.Collections;
@@ -20,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of {@link Oversell} about a thing that can be used once, such as a voucher, a seat or an
@@ -138,22 +142,28 @@ record SingleUse(DoubleWins wins, Comparison comparison) {
                 });
   }
 
-  /** Whether the later client is given the earlier one's value in place of a refusal. */
+  /**
+   * Whether the later request answers or calls with the earlier one's value in place of its own.
+   */
   private boolean adoptsMark(Refusal refusal, List<Cell> marks) {
+    Observation alone = comparison.getSoloRun(refusal.actor());
     return !comparison.hasErrorStatus(refusal.serial(), refusal.actor())
         && marks.stream()
             .anyMatch(
                 cell ->
-                    refusal.before().getValue(cell) != null
-                        && refusal
-                            .serial()
-                            .getBehavior(refusal.actor())
-                            .answer()
-                            .containsValue(refusal.before().getValue(cell))
-                        && comparison
-                            .getSoloBehavior(refusal.actor())
-                            .answer()
-                            .containsValue(comparison.getSoloRun(refusal.actor()).getValue(cell)));
+                    hasOutput(refusal.serial(), refusal.actor(), refusal.before().getValue(cell))
+                        && hasOutput(alone, refusal.actor(), alone.getValue(cell)));
+  }
+
+  private static boolean hasOutput(Observation run, int actor, @Nullable String value) {
+    return Stream.concat(
+            run.getBehavior(actor).answer().values().stream(),
+            run.getBehavior(actor)
+                .streamEvents()
+                .filter(event -> event.kind() == EventKind.CALL)
+                .flatMap(call -> Messages.listArguments(call).stream())
+                .map(Leaf::value))
+        .anyMatch(output -> output.equals(value));
   }
 
   /**

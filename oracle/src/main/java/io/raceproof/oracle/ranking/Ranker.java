@@ -6,8 +6,8 @@ import io.raceproof.oracle.comparison.cause.DoubleWins;
 import io.raceproof.oracle.comparison.cause.Violation;
 import io.raceproof.oracle.comparison.probe.Contrast;
 import io.raceproof.oracle.comparison.probe.Decisions;
-import io.raceproof.oracle.comparison.probe.Healing;
 import io.raceproof.oracle.comparison.probe.Probes;
+import io.raceproof.oracle.comparison.probe.UntestedRepairs;
 import io.raceproof.oracle.outcome.Cell;
 import io.raceproof.protocol.event.Site;
 import io.raceproof.protocol.finding.Severity;
@@ -44,7 +44,7 @@ public record Ranker(Comparison comparison, Violation violation, boolean withExp
           consequence
               + " "
               + Phrases.describeSite(job)
-              + " may repair it, but no recorded run of that job does.",
+              + " may repair it, but no recorded run of it does.",
           true);
     }
 
@@ -60,7 +60,7 @@ public record Ranker(Comparison comparison, Violation violation, boolean withExp
             && violation.cells().stream().allMatch(Cell::isState)
             && !new DoubleWins(comparison).isAnswered()
         ? Probes.selectKeys(violation.cells()).stream()
-            .flatMap(cell -> new Healing(comparison).findUntestedJob(cell).stream())
+            .flatMap(cell -> new UntestedRepairs(comparison).findRepairer(cell).stream())
             .findFirst()
             .map(rank::withUntestedJob)
             .orElse(rank)
@@ -113,6 +113,9 @@ public record Ranker(Comparison comparison, Violation violation, boolean withExp
   }
 
   private Optional<Contrast> findReader() {
+    if (violation.cells().isEmpty()) {
+      return Optional.empty();
+    }
     Cell cell = Phrases.selectCell(comparison, violation.cells());
     return comparison
         .streamFullRuns()

@@ -17,7 +17,12 @@ public record Comparison(long traceId, int siteId, Operator operator, String lef
     LESS,
     GREATER,
     /** {@code left % right}, whose result repeats at each multiple of {@code right}. */
-    REMAINDER
+    REMAINDER,
+    /**
+     * A branch without operands of its own: on a boolean, on null or into an exception handler.
+     * {@code left} is {@code true} or {@code false}, and {@code right} is {@code true}.
+     */
+    TEST
   }
 
   void writeTo(ByteWriter writer) {

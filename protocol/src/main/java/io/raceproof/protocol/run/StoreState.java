@@ -16,6 +16,14 @@ public record StoreState(List<Entry> entries) {
 
   /** One key, with an empty field, its value, and its time to live or else 0. */
   public record Entry(Resource key, StoredValue value, long ttlMillis) {
+    /** Stands for a time to live that the recording does not reveal. It lasts over nine days. */
+    public static final long UNKNOWN_TTL_MILLIS = 808_000_001;
+
+    /** Whether the key may expire at any time, or never. */
+    public boolean hasUnknownTtl() {
+      return ttlMillis == UNKNOWN_TTL_MILLIS;
+    }
+
     public boolean expiring() {
       return ttlMillis > 0;
     }

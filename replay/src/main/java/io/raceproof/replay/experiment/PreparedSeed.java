@@ -1,10 +1,12 @@
 package io.raceproof.replay.experiment;
 
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.Resource;
 import io.raceproof.stores.api.Seed;
 import io.raceproof.stores.api.UnknownRead;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 
 /**
  * A seed whose reset is replaced by {@code preparation}, so that a run can start from an altered or
@@ -26,6 +28,11 @@ record PreparedSeed(Seed seed, Preparation preparation) implements Seed {
   @Override
   public List<UnknownRead> findUnknownReads(List<Event> runEvents) {
     return List.of();
+  }
+
+  @Override
+  public Set<Resource> collectPlaceholders() throws IOException {
+    return seed.collectPlaceholders();
   }
 
   @Override

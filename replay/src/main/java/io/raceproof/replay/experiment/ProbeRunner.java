@@ -95,14 +95,21 @@ final class ProbeRunner {
   /**
    * {@code changedKeys} are the keys that the actors write. Code that uses their patterns runs
    * live, and no value of those patterns is added.
+   *
+   * @param repeated whether the stores hold what the same probe left, so that nothing is added
    */
-  Run runProbe(Probe probe, Set<Resource> changedKeys, Seed seed, Perturbation perturbation)
+  Run runProbe(
+      Probe probe,
+      boolean repeated,
+      Set<Resource> changedKeys,
+      Seed seed,
+      Perturbation perturbation)
       throws IOException {
     Substitution substitution = new Substitution(probe.substitutions());
     Set<String> patterns =
         changedKeys.stream().map(StoreDrivers::getPattern).collect(Collectors.toSet());
     Example example = examples.get(probe.traceId());
-    if (example != null) {
+    if (example != null && !repeated) {
       StoreState state = context.stores().snapshotState();
       for (StoreState.Entry entry :
           example.state.entries().stream().map(substitution::applyTo).toList()) {

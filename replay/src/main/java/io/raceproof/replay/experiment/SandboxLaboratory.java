@@ -1,6 +1,7 @@
 package io.raceproof.replay.experiment;
 
 import com.github.luben.zstd.Zstd;
+import io.raceproof.oracle.experiment.Branch;
 import io.raceproof.oracle.experiment.Experiment;
 import io.raceproof.oracle.experiment.Laboratory;
 import io.raceproof.oracle.experiment.Probe;
@@ -63,6 +64,7 @@ public final class SandboxLaboratory implements Laboratory {
   private final Map<Experiment, Optional<Run>> runs = new LinkedHashMap<>();
   private final Map<Resource, List<Reader>> readers = new LinkedHashMap<>();
   private final List<List<Integer>> serialOrders = new ArrayList<>();
+  private final Map<Subject, Set<Branch>> branchesBySubject = new HashMap<>();
 
   /** For each final state, the first subject that has left it. */
   private final Map<StoreState, Subject> subjectsByState = new HashMap<>();
@@ -89,12 +91,14 @@ public final class SandboxLaboratory implements Laboratory {
     subjects = new SubjectRunner(context, probes);
   }
 
-  public void addSerialRun(Run run) {
-    serialOrders.add(run.actorOrder());
-    addRun(new Subject.Serial(run.actorOrder()), run);
+  public void addSerialRun(RunResult result) {
+    serialOrders.add(result.run().actorOrder());
+    addRun(new Subject.Serial(result.run().actorOrder()), result);
   }
 
-  private void addRun(Subject subject, Run run) {
+  private void addRun(Subject subject, RunResult result) {
+    Run run = result.run();
+    branchesBySubject.put(subject, result.comparedValues().branches());
     runs.put(Experiment.of(subject), Optional.of(run));
     subjectsByState.putIfAbsent(run.finalState(), subject);
     run.steps().stream()
@@ -105,8 +109,13 @@ public final class SandboxLaboratory implements Laboratory {
 
   public Subject.Suspect addSuspect(Schedule schedule, RunResult result) {
     Subject.Suspect subject = subjects.addSuspect(schedule, result);
-    addRun(subject, result.run());
+    addRun(subject, result);
     return subject;
+  }
+
+  @Override
+  public Set<Branch> findBranches(Subject subject) {
+    return branchesBySubject.getOrDefault(subject, Set.of());
   }
 
   @Override
@@ -231,7 +240,14 @@ public final class SandboxLaboratory implements Laboratory {
               trial,
               declarations,
               runs.entrySet().stream()
-                  .map(run -> new TrialRecord.Result(run.getKey(), run.getValue().orElse(null)))
+                  .map(
+                      run ->
+                          new TrialRecord.Result(
+                              run.getKey(),
+                              run.getValue().orElse(null),
+                              run.getKey().equals(Experiment.of(run.getKey().subject()))
+                                  ? branchesBySubject.get(run.getKey().subject())
+                                  : null))
                   .toList(),
               patterns.entrySet().stream()
                   .map(
@@ -376,12 +392,14 @@ public final class SandboxLaboratory implements Laboratory {
             subjectRun.finalState());
     subjects.applyEdits(experiment.finalEdits(), newIds);
     Run run = subjectRun;
+    Set<Long> probedTraceIds = new HashSet<>();
     for (Probe probe : experiment.probes()) {
       Map<String, String> substitutions = new HashMap<>(probe.substitutions());
       substitutions.replaceAll((text, replacement) -> newIds.applyTo(replacement));
       run =
           probes.runProbe(
               new Probe(probe.traceId(), substitutions, probe.delay()),
+              /* repeated= */ !probedTraceIds.add(probe.traceId()),
               changedKeys,
               subjects.getSeed(experiment.subject()),
               experiment.perturbation());

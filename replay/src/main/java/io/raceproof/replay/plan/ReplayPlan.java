@@ -55,6 +55,16 @@ public record ReplayPlan(
                                             access.resource().withoutField(), key))));
   }
 
+  /** Whether an actor read a key like {@code key} in production. */
+  public boolean hasRecordedRead(String key) {
+    return eventsByActor.stream()
+        .flatMap(List::stream)
+        .flatMap(event -> event.accesses().stream())
+        .anyMatch(
+            access ->
+                access.type().isRead() && haveSamePattern(access.resource().withoutField(), key));
+  }
+
   /** Whether every actor wrote a key like {@code key} in production. */
   public boolean isWrittenByAll(String key) {
     return listActors().stream()

@@ -111,9 +111,7 @@ final class Clearance {
                     ? "The first schedules of these %d actors did no harm (%d tried), but they have more"
                     : "No schedule of these %d actors did harm (%d tried)")
                 .formatted(context.plan().actors().size(), scheduleCount)
-            : "The only harm comes from the conflict on "
-                + foreignKey
-                + ", which is another finding");
+            : "The only harm comes from the conflict on " + foreignKey + ", which is another race");
   }
 
   /** Whether the verdict is undecided only because the runs did not repeat the recorded work. */

@@ -1,11 +1,13 @@
 package io.raceproof.replay.proof;
 
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.stores.api.Seed;
 import io.raceproof.stores.api.UnknownRead;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 
 /**
  * A seed whose every reset ends with {@code edit}.
@@ -36,6 +38,11 @@ record EditedSeed(Seed original, boolean reportsUnknownReads, Edit edit) impleme
   @Override
   public List<UnknownRead> findUnknownReads(List<Event> runEvents) {
     return reportsUnknownReads ? original.findUnknownReads(runEvents) : List.of();
+  }
+
+  @Override
+  public Set<Resource> collectPlaceholders() throws IOException {
+    return original.collectPlaceholders();
   }
 
   @Override

@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -209,6 +210,11 @@ final class SampledSeed implements Seed {
                 .filter(SampledSeed::findsRow)
                 .toList());
     return copiesRequired ? Stream.concat(open.stream(), unbounded.stream()).toList() : open;
+  }
+
+  @Override
+  public Set<Resource> collectPlaceholders() throws IOException {
+    return original.collectPlaceholders();
   }
 
   @Override

@@ -5,7 +5,6 @@ import io.raceproof.oracle.Judgment;
 import io.raceproof.protocol.finding.Assessment;
 import io.raceproof.protocol.finding.Decision;
 import io.raceproof.protocol.finding.FindingState;
-import io.raceproof.protocol.finding.Harm;
 import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.Reporting;
 import io.raceproof.protocol.finding.SandboxException;
@@ -28,6 +27,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -47,6 +47,7 @@ final class SuspectJudge {
   private final Reproduction reproduction;
   private final Exploration.Options options;
   private final Clearance clearance;
+  private final OtherRaces otherRaces;
   private final List<ProofChecker.Rejection> rejections = new ArrayList<>();
   private @Nullable TrialJudge trial;
 
@@ -72,6 +73,7 @@ final class SuspectJudge {
     this.options = options;
     this.clearance = clearance;
     plan = context.plan();
+    otherRaces = new OtherRaces(plan, options.goal().rerunProof());
     reproduction = new Reproduction(context, runner, references, options);
   }
 
@@ -113,18 +115,34 @@ final class SuspectJudge {
     return verdict;
   }
 
-  /** An anomaly on another signature's key counts only if no proof holds for that key. */
+  /**
+   * Lists the races that remain once no proof holds for the contested key, that key's own first.
+   * Another signature's race is left out only if a report is known to hold it. A rerun and a
+   * variant ask for one particular harm, and a wider search follows a search for a report.
+   */
+  private List<TrialJudge.JudgedRun> listRemainingRaces() {
+    boolean takesOtherRaces =
+        options.recordedBuild() && options.variant() == null && options.reportSearch() == null;
+    return Stream.concat(
+            anomalies.stream()
+                .filter(
+                    run -> foreignHarms.isEmpty() || !belongsToAnotherSignature(run.getAnomaly())),
+            foreignHarms.stream().filter(run -> takesOtherRaces && !hasReport(run.getAnomaly())))
+        .sorted(
+            Comparator.comparing(
+                    (TrialJudge.JudgedRun run) -> belongsToAnotherSignature(run.getAnomaly()))
+                .thenComparingInt(run -> -run.getAnomaly().assessment().score()))
+        .limit(MAX_ANOMALY_COUNT)
+        .toList();
+  }
+
+  private boolean hasReport(Judgment.Anomalous harmful) {
+    return options.provenCauses().containsAll(harmful.diagnosis(), plan.liveSet().getOrigins());
+  }
+
   private Optional<Verdict> reproduceAnomaly() throws IOException {
     Optional<Verdict> failure = Optional.empty();
-    for (TrialJudge.JudgedRun anomaly :
-        anomalies.stream()
-            .filter(run -> foreignHarms.isEmpty() || !belongsToAnotherSignature(run.getAnomaly()))
-            .sorted(
-                Comparator.comparing(
-                        (TrialJudge.JudgedRun run) -> belongsToAnotherSignature(run.getAnomaly()))
-                    .thenComparingInt(run -> -run.getAnomaly().assessment().score()))
-            .limit(MAX_ANOMALY_COUNT)
-            .toList()) {
+    for (TrialJudge.JudgedRun anomaly : listRemainingRaces()) {
       try {
         Optional<Proof> proof = reproduceRace(anomaly, first -> true);
         if (proof.isPresent()) {
@@ -301,7 +319,7 @@ final class SuspectJudge {
 
   private TrialJudge obtainTrial() throws IOException {
     if (trial == null) {
-      trial = new TrialJudge(context, references, options);
+      trial = new TrialJudge(context, references, options, otherRaces);
     }
     return trial;
   }
@@ -336,19 +354,8 @@ final class SuspectJudge {
     return Optional.empty();
   }
 
-  /**
-   * Confirming a check on one key by a harm to another would hide a second bug in the same handler.
-   */
   private boolean belongsToAnotherSignature(Judgment.Anomalous harmful) {
-    List<String> keys = harmful.diagnosis().resources();
-    // A stale check names the checked key first, and then the keys that its actor went on to write.
-    List<String> ownKeys =
-        harmful.diagnosis().harm() == Harm.STALE_CHECK && plan.isWrittenByAll(keys.get(0))
-            ? keys.subList(0, 1)
-            : keys;
-    return plan.isCheckThenAct()
-        && ownKeys.stream().noneMatch(plan::isContested)
-        && ownKeys.stream().anyMatch(plan::hasRecordedConflict);
+    return otherRaces.contains(harmful);
   }
 
   /**

@@ -39,7 +39,11 @@ final class TrialJudge {
     }
   }
 
-  TrialJudge(RunContext context, ReferenceRuns references, Exploration.Options options)
+  TrialJudge(
+      RunContext context,
+      ReferenceRuns references,
+      Exploration.Options options,
+      OtherRaces otherRaces)
       throws IOException {
     context.seed().resetStores();
     trial =
@@ -47,7 +51,8 @@ final class TrialJudge {
             context.stores().snapshotState(),
             references.listOrders(),
             context.plan().issueOrder(),
-            context.plan().contested());
+            context.plan().contested(),
+            context.seed().collectPlaceholders());
     declarations = context.plan().declarations();
     laboratory =
         new SandboxLaboratory(
@@ -55,8 +60,8 @@ final class TrialJudge {
             options.readers(),
             options.reuse() == ProcessReuse.NONE,
             options.variant() == null ? List.of() : options.variant().unrepairedKeys());
-    references.listRuns().forEach(laboratory::addSerialRun);
-    oracle = new HarmOracle(trial, declarations, laboratory);
+    references.listOrders().stream().map(references::getResult).forEach(laboratory::addSerialRun);
+    oracle = new HarmOracle(trial, declarations, laboratory, otherRaces::contains);
   }
 
   JudgedRun judgeRun(Schedule schedule, RunResult result) {

@@ -1,19 +1,24 @@
 package io.raceproof.replay.schedule;
 
+import io.raceproof.oracle.experiment.Branch;
 import io.raceproof.protocol.gate.Comparison;
+import io.raceproof.replay.threshold.Operands;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * The comparisons that application code evaluated in one run. An operand that differs between two
  * runs depends on what differed in their inputs.
  *
  * @param comparisonsByHit in order of evaluation
+ * @param branches the outcomes of those, and of the tests that have no operands
  */
-public record ComparedValues(Map<Hit, Comparison> comparisonsByHit) {
+public record ComparedValues(Map<Hit, Comparison> comparisonsByHit, Set<Branch> branches) {
   /** One instruction in one trace. */
   public record Site(long traceId, int siteId) {}
 
@@ -37,11 +42,31 @@ public record ComparedValues(Map<Hit, Comparison> comparisonsByHit) {
   public static ComparedValues of(List<Comparison> comparisons) {
     Map<Site, Integer> hitCounts = new HashMap<>();
     Map<Hit, Comparison> comparisonsByHit = new LinkedHashMap<>();
+    Set<Branch> branches = new HashSet<>();
     for (Comparison comparison : comparisons) {
+      branches.add(toBranch(comparison));
+      if (comparison.operator() == Comparison.Operator.TEST) {
+        continue;
+      }
       Site site = new Site(comparison.traceId(), comparison.siteId());
       comparisonsByHit.put(new Hit(site, hitCounts.merge(site, 1, Integer::sum) - 1), comparison);
     }
-    return new ComparedValues(comparisonsByHit);
+    return new ComparedValues(comparisonsByHit, branches);
+  }
+
+  private static Branch toBranch(Comparison comparison) {
+    int textOrder = comparison.left().compareTo(comparison.right());
+    boolean outcome =
+        Operands.parse(comparison)
+            .map(Operands::isTrue)
+            .orElseGet(
+                () ->
+                    switch (comparison.operator()) {
+                      case LESS -> textOrder < 0;
+                      case GREATER -> textOrder > 0;
+                      case EQUAL, REMAINDER, TEST -> textOrder == 0;
+                    });
+    return new Branch(comparison.traceId(), comparison.siteId(), outcome);
   }
 
   public Optional<Comparison> findComparison(Hit hit) {

@@ -279,6 +279,19 @@ abstract class AliasContract extends ConstraintContract {
   }
 
   @Test
+  void counterIsAPlaceholderUnlessItIsRead() throws IOException {
+    String update = "UPDATE stock SET quantity = quantity - 1 WHERE id = 7";
+    String query = "SELECT quantity FROM stock WHERE id = 7";
+
+    assertThat(deriveSeed(recordRequest(production, update)).collectPlaceholders())
+        .map(cell -> cell.key() + " " + cell.field())
+        .contains("stock:id=7 quantity");
+    assertThat(deriveSeed(recordRequest(production, query, update)).collectPlaceholders())
+        .map(Resource::field)
+        .doesNotContain("quantity");
+  }
+
+  @Test
   void queryIntoAVariableReadsUnknownRows() throws IOException {
     assumeFalse(product.equals("postgresql"));
     String statement = "SET @quantity = (SELECT quantity FROM stock WHERE id = 7)";

@@ -192,7 +192,7 @@ final class CommandCall implements RedisCall, ContentSource {
       PreImageSampler.reportRefusal(endpoint, error);
     } else if (probeReply instanceof RedisValue.Int) {
       probedTtlMillis = probeReply.asLong();
-      PreImageSampler.recordTtl(site.id(), probedTtlMillis);
+
     } else {
       preImage = copyValue(probeReply);
     }
@@ -247,9 +247,8 @@ final class CommandCall implements RedisCall, ContentSource {
         endpoint.encodeHints(
             ScriptCache.findScripts(request, redaction),
             redactedPreImage,
-            probedTtlMillis == 0
-                ? PreImageSampler.estimateTtlMillis(site.id())
-                : Math.max(0, probedTtlMillis));
+            PreImageSampler.obtainTtlHint(
+                site.id(), redactedRequest, effects, redactedPreImage, probedTtlMillis));
     Bytes response = redactedReply == null ? Bytes.EMPTY : Resp.encodeSpliced(redactedReply);
     return new EventContent(
         new Operation(

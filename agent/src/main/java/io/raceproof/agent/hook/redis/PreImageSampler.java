@@ -3,10 +3,15 @@ package io.raceproof.agent.hook.redis;
 import io.raceproof.agent.AgentSettings;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.protocol.event.Site;
+import io.raceproof.stores.redis.model.CommandTable;
+import io.raceproof.stores.redis.model.KeyEffect;
 import io.raceproof.stores.redis.model.PreImageProbe;
 import io.raceproof.stores.redis.model.RedisCommand;
+import io.raceproof.stores.redis.model.RedisRequest;
+import io.raceproof.stores.redis.model.RedisSeedHints;
 import io.raceproof.stores.redis.model.RedisValue;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -30,8 +35,7 @@ final class PreImageSampler {
       !AgentRuntime.getBackend().isReplay() && AgentSettings.arePreImagesEnabled();
   private static final Map<InetSocketAddress, Long> RETRY_SECONDS = new ConcurrentHashMap<>();
 
-  private static final int MAX_SITE_COUNT = 4096;
-  private static final Map<Long, Long> LONGEST_TTLS = new ConcurrentHashMap<>();
+  private static final TtlEstimator TTLS = new TtlEstimator();
   private static volatile Budget budget = new Budget(0, new ConcurrentHashMap<>());
 
   /** A direct-mapped cache of the hashes of each site, command and second with no budget left. */
@@ -68,18 +72,42 @@ final class PreImageSampler {
         : PreImageProbe.createTtlProbe(command);
   }
 
-  /** Records a reply to {@code PTTL}: -2 for an absent key, and -1 for a persistent one. */
-  static void recordTtl(long siteId, long ttlMillis) {
-    if (ttlMillis == -1) {
-      LONGEST_TTLS.remove(siteId);
-    } else if (ttlMillis > 0 && LONGEST_TTLS.size() < MAX_SITE_COUNT) {
-      LONGEST_TTLS.merge(siteId, ttlMillis, Math::max);
+  /**
+   * Learns from a command's probe and {@code effects}, and returns its {@link
+   * RedisSeedHints#ttlMillis()}.
+   *
+   * @param probedMillis the reply to its {@code PTTL} probe, or 0 if it had none
+   */
+  static long obtainTtlHint(
+      long siteId,
+      RedisRequest request,
+      List<KeyEffect> effects,
+      RedisValue preImage,
+      long probedMillis) {
+    if (AgentRuntime.getBackend().isReplay()) {
+      return 0;
     }
-  }
-
-  /** Returns the longest time to live at a site since its last persistent key, or else 0. */
-  static long estimateTtlMillis(long siteId) {
-    return LONGEST_TTLS.getOrDefault(siteId, 0L);
+    for (KeyEffect effect : effects) {
+      if (effect instanceof KeyEffect.TtlWrite ttl && ttl.millis() > 0) {
+        TTLS.recordExpiry(ttl.key());
+      }
+    }
+    if (probedMillis != 0) {
+      CommandTable.findKeys(request.commands().get(0)).stream()
+          .limit(1)
+          .forEach(key -> TTLS.recordProbe(siteId, key, probedMillis));
+      return Math.max(0, probedMillis);
+    }
+    if (!preImage.isNil()) {
+      for (KeyEffect effect : PreImageProbe.parseReply(preImage)) {
+        if (effect instanceof KeyEffect.TtlRead ttl) {
+          TTLS.recordProbe(siteId, ttl.key(), ttl.millis());
+        } else if (effect instanceof KeyEffect.Existence key && !key.exists()) {
+          TTLS.recordProbe(siteId, key.key(), -2);
+        }
+      }
+    }
+    return effects.isEmpty() ? 0 : TTLS.estimateMillis(siteId);
   }
 
   static void reportRefusal(RedisEndpoint endpoint, RedisValue.ErrorReply error) {

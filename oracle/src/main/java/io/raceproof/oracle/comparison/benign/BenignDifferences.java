@@ -11,6 +11,7 @@ import io.raceproof.oracle.comparison.probe.Probes;
 import io.raceproof.oracle.comparison.probe.Repair;
 import io.raceproof.oracle.outcome.Cell;
 import io.raceproof.oracle.outcome.Observation;
+import io.raceproof.oracle.outcome.Ternary;
 import io.raceproof.protocol.config.ResourceDeclaration;
 import io.raceproof.protocol.event.Resource;
 import java.math.BigDecimal;
@@ -105,13 +106,21 @@ public final class BenignDifferences {
   private void searchExpiryDoubt(
       Comparison comparison, Cell cell, boolean differs, boolean carried) {
     Healing healing = new Healing(comparison);
-    if (differs && healing.mayChangeEffect(cell)) {
+    Ternary changesEffect =
+        comparison.getObserver().evaluate(() -> differs && healing.mayChangeEffect(cell));
+    if (changesEffect == Ternary.YES) {
       cellsWithEffects.add(cell);
       addDoubt(cell, "a reader's call or lasting write depends on that until it expires");
     } else if (carried && !countsRequests(comparison, cell)) {
       addDoubt(cell, "each write restarts its time to live, so that may last");
     } else if (differs && healing.isRenewedByReader(cell)) {
       addDoubt(cell, "a reader restarts its time to live, so that may last");
+    } else if (changesEffect == Ternary.UNKNOWN
+        || (differs
+            && new Probes(comparison)
+                .findFailingReader(List.of(cell), reader -> true)
+                .isPresent())) {
+      addDoubt(cell, "a reader of it could not be tested");
     }
   }
 

@@ -4,6 +4,7 @@ import io.raceproof.oracle.comparison.Acceptance;
 import io.raceproof.oracle.comparison.Comparison;
 import io.raceproof.oracle.comparison.Edge;
 import io.raceproof.oracle.comparison.Refusal;
+import io.raceproof.oracle.comparison.probe.Healing;
 import io.raceproof.oracle.experiment.Experiment;
 import io.raceproof.oracle.experiment.Subject;
 import io.raceproof.oracle.outcome.Behavior;
@@ -31,6 +32,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +70,7 @@ public record Attribution(Comparison comparison, Violation violation) {
 
   public Explanation createExplanation(String consequence) {
     return new Explanation(
-        consequence,
+        consequence + describeAssumptions(),
         listSpans().stream().flatMap(Span::streamSites).distinct().toList(),
         violation.kind().getFix() + describeLocks());
   }
@@ -148,7 +150,7 @@ public record Attribution(Comparison comparison, Violation violation) {
     return comparison.streamFullRuns().anyMatch(equalCells)
         && (otherPath
             || !equalCells.test(comparison.getSuspect())
-            || (violation.kind() == Violation.Kind.SHARED_ANSWER
+            || (isInAnswers()
                 && comparison
                     .streamFullRuns()
                     .anyMatch(
@@ -310,7 +312,7 @@ public record Attribution(Comparison comparison, Violation violation) {
     if (comparison
             .streamActors()
             .anyMatch(actor -> comparison.getAcceptance(actor) == Acceptance.REFUSED)
-        || violation.kind() == Violation.Kind.SHARED_ANSWER
+        || isInAnswers()
         || !Refusal.listEscaped(comparison).isEmpty()) {
       comparison
           .listActors()
@@ -338,6 +340,30 @@ public record Attribution(Comparison comparison, Violation violation) {
         .orElse("");
   }
 
+  /** Names what the runs show of the harmed keys, and production did not. */
+  private String describeAssumptions() {
+    List<Cell> stored = violation.cells().stream().filter(Cell::isState).toList();
+    String placeholders =
+        comparison.getTrial().placeholders().stream()
+            .filter(
+                placeholder ->
+                    stored.stream().anyMatch(cell -> cell.resource().equals(placeholder)))
+            .map(placeholder -> placeholder.key() + " " + placeholder.field())
+            .sorted()
+            .collect(Collectors.joining(", "));
+    return (placeholders.isEmpty()
+            ? ""
+            : " The runs start from a placeholder for "
+                + placeholders
+                + ", and for each other column that the recording does not show.")
+        + stored.stream()
+            .filter(new Healing(comparison)::hasUnknownTtl)
+            .limit(1)
+            .map(
+                cell -> " The recording does not show whether " + cell.getKey().key() + " expires.")
+            .collect(Collectors.joining());
+  }
+
   private String describeLocks() {
     Event read = getEdge().source().getEvent();
     Event end = comparison.getSuspect().getRun().steps().get(getEdge().endIndex()).event();
@@ -360,6 +386,11 @@ public record Attribution(Comparison comparison, Violation violation) {
 
   private static boolean isReplacement(StepAccess write) {
     return write.isWrite() && !write.isAddition();
+  }
+
+  private boolean isInAnswers() {
+    return violation.kind() == Violation.Kind.SHARED_ANSWER
+        || violation.kind() == Violation.Kind.SPURIOUS_REJECTION;
   }
 
   private boolean isReversal() {

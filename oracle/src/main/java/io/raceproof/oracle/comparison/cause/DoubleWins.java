@@ -12,6 +12,7 @@ import io.raceproof.oracle.outcome.CellEditor;
 import io.raceproof.oracle.outcome.Messages;
 import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.oracle.outcome.Observer;
+import io.raceproof.oracle.outcome.Ternary;
 import io.raceproof.oracle.outcome.Tokens;
 import io.raceproof.payload.DisplayText;
 import io.raceproof.protocol.config.ResourceDeclaration;
@@ -86,8 +87,17 @@ public record DoubleWins(Comparison comparison, List<Refusal> refusals) {
                         && !marksRepeat(cell)));
     return checked.stream().anyMatch(counts)
         && ((checked.stream().allMatch(new Healing(comparison)::expiresInTime)
-                && !refusals.get(0).outlastsExpiry())
+                && comparison.getObserver().evaluate(refusals.get(0)::outlastsExpiry) == Ternary.NO)
             || refusals.get(0).lapsesInTime());
+  }
+
+  /**
+   * Whether {@link #isLimitedInTime} holds, or a failed experiment or an unknown time to live
+   * leaves that open.
+   */
+  public boolean mayBeLimitedInTime() {
+    return comparison.getObserver().evaluate(this::isLimitedInTime) != Ternary.NO
+        || listCheckedCells().stream().anyMatch(new Healing(comparison)::hasUnknownTtl);
   }
 
   /**

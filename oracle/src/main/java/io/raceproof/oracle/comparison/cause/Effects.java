@@ -27,13 +27,7 @@ public record Effects(Comparison comparison) {
     List<Edge> edges = new DoubleWins(comparison).listEdges(cells);
     List<OutsideCall> repeats = listRepeats(cells);
     String ending =
-        repeats.isEmpty()
-            ? Phrases.describeEnding(comparison, cells)
-            : repeats.get(0).getAddress()
-                + Phrases.describeAcceptance(comparison)
-                + Phrases.describeCount(repeats.size())
-                + " instead of "
-                + Phrases.describeCount(countSerialCalls(repeats.get(0)));
+        repeats.isEmpty() ? Phrases.describeEnding(comparison, cells) : describeRepeats(cells);
     return Optional.of(
         !repeats.isEmpty() && concernSameEntity(repeats, edges)
             ? new Violation(
@@ -59,14 +53,35 @@ public record Effects(Comparison comparison) {
    * any serial order.
    */
   public List<OutsideCall> listRepeats(List<Cell> cells) {
-    return findSurplusCall(cells)
-        .map(surplus -> listCalls(comparison.getSuspect(), surplus))
-        .filter(calls -> calls.size() > Math.max(1, countSerialCalls(calls.get(0))))
-        .orElse(List.of());
+    return findSurplusCall(cells).flatMap(this::findRepeats).orElse(List.of());
+  }
+
+  private Optional<List<OutsideCall>> findRepeats(OutsideCall surplus) {
+    return Optional.of(listCalls(comparison.getSuspect(), surplus))
+        .filter(calls -> calls.size() > Math.max(1, countSerialCalls(calls.get(0))));
+  }
+
+  /** Names every repeated route, because a decision on the outcome covers them all. */
+  private String describeRepeats(List<Cell> cells) {
+    return streamSurplusCalls(cells)
+        .flatMap(surplus -> findRepeats(surplus).stream())
+        .map(
+            calls ->
+                calls.get(0).getAddress()
+                    + Phrases.describeAcceptance(comparison)
+                    + Phrases.describeCount(calls.size())
+                    + " instead of "
+                    + Phrases.describeCount(countSerialCalls(calls.get(0))))
+        .distinct()
+        .collect(Collectors.joining(", and "));
   }
 
   /** Finds the last call among {@code cells} that some serial order has less often. */
   private Optional<OutsideCall> findSurplusCall(List<Cell> cells) {
+    return streamSurplusCalls(cells).reduce((earlier, later) -> later);
+  }
+
+  private Stream<OutsideCall> streamSurplusCalls(List<Cell> cells) {
     Observation suspect = comparison.getSuspect();
     return streamAccepted(suspect)
         .filter(
@@ -82,8 +97,7 @@ public record Effects(Comparison comparison) {
                                       .orElseThrow()
                                       .compareTo(serial.findNumber(cell).orElseThrow())
                                   > 0);
-            })
-        .reduce((earlier, later) -> later);
+            });
   }
 
   private long countSerialCalls(OutsideCall example) {

@@ -62,6 +62,9 @@ public record Question(Comparison comparison, Violation violation) {
   public String createText() {
     DoubleWins wins = new DoubleWins(comparison);
     boolean refuses = wins.isAnswered();
+    if (violation.kind() == Violation.Kind.SPURIOUS_REJECTION) {
+      return violation.summary() + ". Is that a bug?";
+    }
     Cell cell = Phrases.selectCell(comparison, violation.cells());
     List<Observation> orders =
         comparison.listReferences().stream().filter(comparison.listFullRuns()::contains).toList();
@@ -88,7 +91,7 @@ public record Question(Comparison comparison, Violation violation) {
             : "it"
                 + Phrases.describeVerb(comparison, cell)
                 + orders.stream()
-                    .map(serial -> Phrases.describeValue(cell, serial))
+                    .map(serial -> Phrases.describeValue(comparison, cell, serial))
                     .distinct()
                     .collect(Collectors.joining(" or "));
     return describeStart(wins)
@@ -118,7 +121,7 @@ public record Question(Comparison comparison, Violation violation) {
                 "With "
                     + Phrases.describeCell(checked)
                     + " at "
-                    + Phrases.describeValue(checked, comparison.getSeed())
+                    + Phrases.describeValue(comparison, checked, comparison.getSeed())
                     + ", ")
         .orElse(
             violation.kind().getHarm() == Harm.ORDER_VIOLATION

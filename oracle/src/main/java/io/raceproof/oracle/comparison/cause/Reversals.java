@@ -109,7 +109,7 @@ public record Reversals(Comparison comparison, int earlier, int later) {
                     + " runs after one that was issued later, so "
                     + Phrases.describeActualValue(comparison, cell)
                     + "; in issue order, "
-                    + Phrases.describeValue(cell, getReference())));
+                    + Phrases.describeValue(comparison, cell, getReference())));
   }
 
   private Optional<Violation> findPrematureRead(Edge edge) {

@@ -46,6 +46,9 @@ public record Violation(Kind kind, List<Cell> cells, List<Edge> edges, String su
     SHARED_ANSWER(
         Harm.STALE_CHECK,
         "Give the client the result of the atomic increment or removal, not that of a separate read."),
+    SPURIOUS_REJECTION(
+        Harm.STALE_CHECK,
+        "Hold a lock from the read to the write, or read the data again and retry before rejecting the request."),
     REPEATED_EFFECT(
         Harm.DUPLICATE_EFFECT,
         "Claim the work atomically before the call, or send an idempotency key that is derived from the entity."),

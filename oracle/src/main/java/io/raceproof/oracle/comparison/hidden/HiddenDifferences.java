@@ -61,6 +61,7 @@ public record HiddenDifferences(Comparison raw, Judge judge) {
                     .findViolation()
                     .or(new UnappliedWrites(raw)::findViolation)
                     .or(new OverwrittenChanges(raw)::findViolation)
+                    .or(new SpuriousRejections(raw)::findViolation)
                     .map(judge::judgeViolation))
         .or(new ReversedReplacements(raw)::findDoubt);
   }

@@ -5,6 +5,7 @@ import io.raceproof.oracle.experiment.Experiment;
 import io.raceproof.oracle.outcome.Cell;
 import io.raceproof.oracle.outcome.CellEditor;
 import io.raceproof.oracle.outcome.Observation;
+import io.raceproof.oracle.outcome.Ternary;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Optional;
@@ -22,7 +23,7 @@ record BypassedCopies(Comparison comparison, Probes.BoundProbe probe, Observatio
    */
   boolean isBypassed(Cell cell, Observation probed) {
     if (!readsSource(probed, cell)
-        || changesAnswer(reference, comparison.getSuspect().toExperiment())) {
+        || mayChangeAnswer(reference, comparison.getSuspect().toExperiment())) {
       return false;
     }
     Observation stale = comparison.getObserver().observeRaw(comparison.getSuspect().getSubject());
@@ -105,7 +106,7 @@ record BypassedCopies(Comparison comparison, Probes.BoundProbe probe, Observatio
 
   /** Two close numbers may be on one side of a threshold, so distant ones are tried too. */
   private boolean ignoresCell(Observation run, Cell cell, Observation other) {
-    return copyCell(other, cell, run).filter(edited -> !changesAnswer(run, edited)).isPresent()
+    return copyCell(other, cell, run).filter(edited -> !mayChangeAnswer(run, edited)).isPresent()
         && (run.findNumber(cell).isEmpty()
             || new Probes(comparison)
                 .findContrastByNumber(probe, run.getSubject(), run, cell, Probes::haveOtherAnswers)
@@ -120,6 +121,10 @@ record BypassedCopies(Comparison comparison, Probes.BoundProbe probe, Observatio
   private static Optional<Experiment> writeCell(Observation target, Cell cell, String value) {
     return CellEditor.writeCell(target, cell, value)
         .map(edit -> target.toExperiment().withFinalEdits(List.of(edit)));
+  }
+
+  private boolean mayChangeAnswer(Observation run, Experiment other) {
+    return comparison.getObserver().evaluate(() -> changesAnswer(run, other)) != Ternary.NO;
   }
 
   private boolean changesAnswer(Observation run, Experiment other) {

@@ -4,13 +4,13 @@ import io.raceproof.oracle.comparison.Comparison;
 import io.raceproof.oracle.comparison.Phrases;
 import io.raceproof.oracle.experiment.Experiment;
 import io.raceproof.oracle.experiment.Probe;
-import io.raceproof.oracle.experiment.Reader;
 import io.raceproof.oracle.experiment.Subject;
 import io.raceproof.oracle.outcome.Behavior;
 import io.raceproof.oracle.outcome.Cell;
 import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.oracle.outcome.Observer;
 import io.raceproof.oracle.outcome.StepAccess;
+import io.raceproof.oracle.outcome.Ternary;
 import io.raceproof.oracle.outcome.Tokens;
 import io.raceproof.protocol.config.ResourceDeclaration;
 import io.raceproof.protocol.event.AccessType;
@@ -18,7 +18,6 @@ import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.MessageLink;
 import io.raceproof.protocol.event.Resource;
-import io.raceproof.protocol.event.Site;
 import io.raceproof.protocol.run.StoreState;
 import java.time.Duration;
 import java.util.Collections;
@@ -54,7 +53,12 @@ public record Healing(Comparison comparison) {
             .allMatch(endsAbsent);
   }
 
-  private boolean hasShortTtl(StoreState.Entry entry) {
+  /** Whether the suspect run leaves the key with a time to live that production did not reveal. */
+  public boolean hasUnknownTtl(Cell cell) {
+    return comparison.getSuspect().streamEntries(cell).anyMatch(StoreState.Entry::hasUnknownTtl);
+  }
+
+  boolean hasShortTtl(StoreState.Entry entry) {
     return entry.expiring() && entry.ttlMillis() <= comparison.getMaxStaleness().toMillis();
   }
 
@@ -258,41 +262,51 @@ public record Healing(Comparison comparison) {
                               + " repairs "
                               + key
                               + " in time",
-                          findSideEffect(probe, cell, reference)
-                              .map(other -> "only then it also writes " + other.getKey().key())
-                              .orElse(null)))
+                          findObjection(probe, cell, reference).orElse(null)))
               .findFirst()
               .or(
                   () ->
                       bound.stream()
                           .filter(probe -> !probe.isJob() && isRecoveredBy(probe, cell, reference))
                           .findFirst()
-                          .filter(
-                              unused ->
-                                  !probes.hasUnboundReader(cell)
-                                      && bound.stream()
-                                          .noneMatch(
-                                              probe ->
-                                                  probes.haveOtherResults(
-                                                      probe,
-                                                      getSuspectExperiment(),
-                                                      reference.toExperiment(),
-                                                      (first, second) ->
-                                                          Probes.haveOtherEffects(first, second)
-                                                              || showsCell(first, second, cell))))
-                          .map(
-                              probe ->
-                                  new Repair(
-                                      Phrases.describeSite(probe.root().site())
-                                          + " detects that "
-                                          + key
-                                          + " is out of date and answers correctly",
-                                      null)));
+                          .flatMap(probe -> findRecovery(probe, bound, cell, reference)));
       if (repair.isPresent()) {
         return repair;
       }
     }
     return Optional.empty();
+  }
+
+  /** Returns the repair by {@code reader}, unless one of {@code bound} shows the difference. */
+  private Optional<Repair> findRecovery(
+      Probes.BoundProbe reader, List<Probes.BoundProbe> bound, Cell cell, Observation reference) {
+    Probes probes = new Probes(comparison);
+    Ternary shown =
+        comparison
+            .getObserver()
+            .evaluate(
+                () ->
+                    bound.stream()
+                        .anyMatch(
+                            probe ->
+                                probes.haveOtherResults(
+                                    probe,
+                                    getSuspectExperiment(),
+                                    reference.toExperiment(),
+                                    (first, second) ->
+                                        Probes.haveOtherEffects(first, second)
+                                            || showsCell(first, second, cell))));
+    return shown == Ternary.YES
+        ? Optional.empty()
+        : Optional.of(
+            new Repair(
+                Phrases.describeSite(reader.root().site())
+                    + " detects that "
+                    + comparison.findConcreteKey(cell).key()
+                    + " is out of date and answers correctly",
+                shown == Ternary.UNKNOWN || probes.hasUnboundReader(cell)
+                    ? "another reader could not be tested"
+                    : null));
   }
 
   /**
@@ -320,82 +334,6 @@ public record Healing(Comparison comparison) {
                     .collectOwnWords(actor)
                     .contains(amount.abs().toBigInteger().toString()))
         .isPresent();
-  }
-
-  /**
-   * Finds a job that may be due and may repair the key of {@code cell}, but did not reach that key
-   * or finish with it in the sandbox.
-   */
-  public Optional<Site> findUntestedJob(Cell cell) {
-    Probes probes = new Probes(comparison);
-    Resource key = comparison.findConcreteKey(cell);
-    return probes.listReaders(cell).stream()
-        .filter(reader -> isDue(reader.period()))
-        .filter(
-            reader ->
-                comparesWithSource(reader, key)
-                    || (hasAccess(reader, AccessType::isWrite, key)
-                        && !causesDifference(reader, cell)))
-        .filter(
-            reader ->
-                probes
-                    .bindReader(reader, cell)
-                    .map(job -> comparesWithSource(reader, key) && noticesDifference(job))
-                    .orElse(true))
-        .flatMap(reader -> reader.trace().findRootEntry().stream())
-        .map(Event::site)
-        .findFirst();
-  }
-
-  private boolean causesDifference(Reader job, Cell cell) {
-    return job.trace().events().stream()
-        .anyMatch(
-            event ->
-                comparison
-                    .getSuspect()
-                    .streamWrites(cell)
-                    .anyMatch(write -> write.getFrames().equals(event.site().frames())));
-  }
-
-  /**
-   * A job that repairs a copy writes only after a drift, which its example need not show. It leaves
-   * the source as it is, so its next run also repairs a drift that it has caused itself.
-   */
-  private boolean comparesWithSource(Reader job, Resource key) {
-    return hasAccess(job, AccessType::isRead, key)
-        && comparison
-            .getSuspect()
-            .streamAccesses()
-            .filter(write -> write.isWrite() && !comparison.haveSamePattern(write.getKey(), key))
-            .map(StepAccess::getKey)
-            .anyMatch(
-                source ->
-                    hasAccess(job, AccessType::isRead, source)
-                        && !hasAccess(job, AccessType::isWrite, source));
-  }
-
-  private boolean hasAccess(Reader reader, Predicate<AccessType> typeFilter, Resource key) {
-    return reader.trace().events().stream()
-        .flatMap(event -> event.accesses().stream())
-        .anyMatch(
-            access ->
-                typeFilter.test(access.type())
-                    && comparison.haveSamePattern(access.resource().withoutField(), key));
-  }
-
-  /** Whether {@code job} acts only after the suspect run, and so may repair in a later run. */
-  private boolean noticesDifference(Probes.BoundProbe job) {
-    return comparison
-        .streamFullRuns()
-        .allMatch(
-            serial ->
-                new Probes(comparison)
-                    .haveOtherResults(
-                        job,
-                        getSuspectExperiment(),
-                        serial.toExperiment(),
-                        (actual, expected) ->
-                            expected.getBehavior(0).omitsActionOf(actual.getBehavior(0))));
   }
 
   /** The job must remove the key's differences without moving them to another cell. */
@@ -426,6 +364,14 @@ public record Healing(Comparison comparison) {
                                                 || (other.isState()
                                                     && expected.agreesOn(other, reference)))))
         .isPresent();
+  }
+
+  private Optional<String> findObjection(Probes.BoundProbe job, Cell cell, Observation reference) {
+    return new JobRecurrence(comparison).recursOn(job, cell)
+        ? findSideEffect(job, cell, reference)
+            .map(other -> "only then it also writes " + other.getKey().key())
+        : Optional.of(
+            "it does so only from the state of its recorded run, which that run consumes");
   }
 
   /**
@@ -473,7 +419,7 @@ public record Healing(Comparison comparison) {
                                     .getBehavior(0)
                                     .listOperationKeys()
                                     .equals(expected.getBehavior(0).listOperationKeys())
-                                || actual.isWritten(cell)
+                                || changesCell(actual, cell)
                                 || readsByStaleValue(actual, expected, cell)
                                 || (!probe.own()
                                     && (hasSurplus(cell)
@@ -482,6 +428,13 @@ public record Healing(Comparison comparison) {
                     .filter(
                         actual -> restoresCell(actual, expected, cell) || showsActorsWork(probe)))
         .isPresent();
+  }
+
+  /** A write to another field or value of the key, such as the time of a visit, repairs nothing. */
+  private boolean changesCell(Observation probed, Cell cell) {
+    return probed.isWritten(cell)
+        && !probed.agreesOn(
+            cell, comparison.getObserver().observeRaw(comparison.getSuspect().getSubject()));
   }
 
   /** A reader that answers the same whatever the actors did says nothing of their result. */
@@ -544,7 +497,34 @@ public record Healing(Comparison comparison) {
                                 .filter(expected -> expected.agreesOn(cell, actual))
                                 .isPresent())
                 .isPresent();
-    return forgets.test(comparison.getMaxStaleness()) && !forgets.test(Duration.ZERO);
+    return forgets.test(comparison.getMaxStaleness())
+        && observer.evaluate(
+                () ->
+                    forgets.test(Duration.ZERO)
+                        || movesDifference(
+                            probe.withDelay(comparison.getMaxStaleness()), reference))
+            == Ternary.NO;
+  }
+
+  /** Whether {@code probe} carries the race's difference into other lasting data or a call. */
+  private boolean movesDifference(Probes.BoundProbe probe, Observation reference) {
+    Observer observer = comparison.getObserver();
+    List<Cell> before =
+        Stream.concat(
+                comparison.getSuspect().listDifferences(reference).stream(),
+                observer
+                    .observeRaw(comparison.getSuspect().getSubject())
+                    .listDifferences(observer.observeRaw(reference.getSubject()))
+                    .stream())
+            .toList();
+    return new Probes(comparison)
+        .haveOtherResults(
+            probe,
+            getSuspectExperiment(),
+            reference.toExperiment(),
+            (actual, expected) ->
+                actual.listDifferences(expected).stream()
+                    .anyMatch(other -> !before.contains(other)));
   }
 
   /**
@@ -624,8 +604,9 @@ public record Healing(Comparison comparison) {
    */
   public boolean isPermanent(Cell cell) {
     return !expiresInTime(cell)
-        && findRepair(cell).isEmpty()
-        && findUntestedJob(cell).isEmpty()
+        && !hasUnknownTtl(cell)
+        && comparison.getObserver().evaluate(() -> findRepair(cell).isPresent()) == Ternary.NO
+        && new UntestedRepairs(comparison).findRepairer(cell).isEmpty()
         && !isRestoredByNextRequest(cell);
   }
 

@@ -55,6 +55,10 @@ public record Probes(Comparison comparison) {
     boolean isJob() {
       return root.operation().protocol() == Protocol.JOB;
     }
+
+    BoundProbe withDelay(Duration delay) {
+      return new BoundProbe(probe.withDelay(delay), root, own, period);
+    }
   }
 
   /**
@@ -132,12 +136,7 @@ public record Probes(Comparison comparison) {
             .map(suspect::withFinalEdits)
             .orElse(reference.toExperiment());
     return streamProbes(cell)
-        .map(
-            probe ->
-                delay.compareTo(probe.probe.delay()) <= 0
-                    ? probe
-                    : new BoundProbe(
-                        probe.probe.withDelay(delay), probe.root, probe.own, probe.period))
+        .map(probe -> delay.compareTo(probe.probe.delay()) <= 0 ? probe : probe.withDelay(delay))
         .flatMap(
             probe ->
                 findContrast(
@@ -156,18 +155,26 @@ public record Probes(Comparison comparison) {
    */
   public Stream<Continuation> streamContinuations(List<Cell> cells) {
     return streamContinuations(
-        cells, reader -> reader.trace().findRootEntry().filter(Messages::hasSafeMethod).isEmpty());
+        selectKeys(cells).stream().flatMap(cell -> streamProbes(cell, Probes::mayWrite)));
+  }
+
+  public static boolean mayWrite(Reader reader) {
+    return reader.trace().findRootEntry().filter(Messages::hasSafeMethod).isEmpty();
   }
 
   /** As {@link #streamContinuations(List)}, for the jobs that run within the maximum staleness. */
   public Stream<Continuation> streamDueJobs(List<Cell> cells) {
-    return streamContinuations(cells, reader -> new Healing(comparison).isDue(reader.period()));
+    return streamContinuations(
+        selectKeys(cells).stream()
+            .flatMap(
+                cell ->
+                    streamProbes(cell, reader -> new Healing(comparison).isDue(reader.period()))
+                        .filter(
+                            job -> !job.own && new JobRecurrence(comparison).recursOn(job, cell))));
   }
 
-  private Stream<Continuation> streamContinuations(
-      List<Cell> cells, Predicate<Reader> readerFilter) {
-    return selectKeys(cells).stream()
-        .flatMap(cell -> streamProbes(cell, readerFilter))
+  private Stream<Continuation> streamContinuations(Stream<BoundProbe> probes) {
+    return probes
         .filter(probe -> !probe.own)
         .distinct()
         .flatMap(
@@ -347,8 +354,47 @@ public record Probes(Comparison comparison) {
   }
 
   Optional<BoundProbe> bindReader(Reader reader, Cell cell) {
+    return streamProposals(reader, cell)
+        .filter(probe -> reachesCell(probe, comparison.getSuspect(), cell))
+        .findFirst();
+  }
+
+  /**
+   * Finds a reader of one of {@code cells} that runs on its key after a serial order, and fails
+   * after the suspect run. It takes a path there that the recording lacks, such as a repair or a
+   * refund.
+   */
+  public Optional<Site> findFailingReader(List<Cell> cells, Predicate<Reader> readerFilter) {
+    return selectKeys(cells).stream()
+        .flatMap(
+            cell ->
+                listReaders(cell).stream()
+                    .filter(
+                        reader -> readerFilter.test(reader) && bindReader(reader, cell).isEmpty())
+                    .flatMap(reader -> streamProposals(reader, cell))
+                    .filter(probe -> tryProbe(probe, comparison.getSuspect()).isEmpty())
+                    .filter(
+                        probe ->
+                            comparison
+                                .streamFullRuns()
+                                .anyMatch(serial -> reachesCell(probe, serial, cell))))
+        .map(probe -> probe.root.site())
+        .findFirst();
+  }
+
+  private boolean reachesCell(BoundProbe probe, Observation base, Cell cell) {
+    return tryProbe(probe, base)
+        .filter(run -> run.streamAccesses().anyMatch(access -> concernsCell(access, cell)))
+        .isPresent();
+  }
+
+  private Optional<Observation> tryProbe(BoundProbe probe, Observation base) {
+    return comparison.getObserver().tryRaw(base.toExperiment().withProbe(probe.probe));
+  }
+
+  private Stream<BoundProbe> streamProposals(Reader reader, Cell cell) {
     if (isStubbed(reader, cell)) {
-      return Optional.empty();
+      return Stream.empty();
     }
     Event root = reader.trace().findRootEntry().orElseThrow();
     // A job may handle recent changes, or only those that have been waiting.
@@ -366,18 +412,11 @@ public record Probes(Comparison comparison) {
                                 new Probe(reader.trace().traceId(), substitutions, delay),
                                 root,
                                 false,
-                                reader.period())))
-        .filter(
-            probe ->
-                runProbe(probe, comparison.getSuspect().toExperiment())
-                    .filter(
-                        run -> run.streamAccesses().anyMatch(access -> concernsCell(access, cell)))
-                    .isPresent())
-        .findFirst();
+                                reader.period())));
   }
 
   /** Whether {@code access} names the cell's key, or a predicate whose values that key holds. */
-  private boolean concernsCell(StepAccess access, Cell cell) {
+  boolean concernsCell(StepAccess access, Cell cell) {
     Resource key = comparison.findConcreteKey(cell);
     if (access.getKey().equals(key)
         || comparison.streamEntries(cell).anyMatch(entry -> entry.key().equals(access.getKey()))) {
@@ -404,8 +443,6 @@ public record Probes(Comparison comparison) {
                 .distinct()
                 .count()
             > 1
-        || listReaders(cell).stream()
-            .anyMatch(
-                reader -> reader.trace().findRootEntry().filter(Messages::hasSafeMethod).isEmpty());
+        || listReaders(cell).stream().anyMatch(Probes::mayWrite);
   }
 }

@@ -1,8 +1,10 @@
 package io.raceproof.stores.api;
 
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.Resource;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 
 /** An immutable initial state, derived from a recording and bound to its private servers. */
 public interface Seed {
@@ -15,6 +17,14 @@ public interface Seed {
    * @param runEvents the events of one run from this seed, in order of completion
    */
   List<UnknownRead> findUnknownReads(List<Event> runEvents);
+
+  /**
+   * Returns the columns of seeded rows whose values are invented, and that no recorded statement
+   * replaces. A run may add to one without reading it. Call it after {@link #resetStores}.
+   */
+  default Set<Resource> collectPlaceholders() throws IOException {
+    return Set.of();
+  }
 
   /**
    * Returns the events of the run that has just ended, with accesses that name the keys of the

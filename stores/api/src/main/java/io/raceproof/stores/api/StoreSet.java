@@ -17,11 +17,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -469,6 +471,19 @@ public final class StoreSet implements Closeable {
         ownEvents.forEach(event -> resolved.put(event, renameStores(results.next())));
       }
       return runEvents.stream().map(event -> resolved.getOrDefault(event, event)).toList();
+    }
+
+    @Override
+    public Set<Resource> collectPlaceholders() throws IOException {
+      Set<Resource> cells = new HashSet<>();
+      synchronized (StoreSet.this) {
+        for (Map.Entry<ServerKey, Seed> seed : deriveSeeds().entrySet()) {
+          seed.getValue()
+              .collectPlaceholders()
+              .forEach(cell -> cells.add(names.renameResource(seed.getKey(), cell)));
+        }
+      }
+      return cells;
     }
 
     private Map<ServerKey, Seed> deriveSeeds() throws IOException {

@@ -14,7 +14,8 @@ import java.util.List;
  * @param preImage the reply to {@link PreImageProbe}, or nil
  * @param networkId tells apart the machines on which a loopback address was used; otherwise 0
  * @param ttlMillis the time to live of the command's first key before the command or, if the agent
- *     did not probe that key, the longest that it has probed at this site; 0 if none
+ *     did not probe that key, the longest that it has probed at this site; 0 if none, and {@link
+ *     #UNKNOWN_TTL} if the probes do not show whether such a key expires
  * @param address the {@code IP:PORT} that the client connected to; empty if the identity holds it
  * @param refusedDatabase an index that the server has refused to select as out of range; 0 if none
  */
@@ -26,6 +27,8 @@ public record RedisSeedHints(
     long ttlMillis,
     String address,
     int refusedDatabase) {
+  public static final long UNKNOWN_TTL = -1;
+
   public static RedisSeedHints fromBytes(Bytes bytes) {
     if (bytes.isEmpty()) {
       return new RedisSeedHints("", List.of(), RedisValue.Nil.INSTANCE, 0, 0, "", 0);

@@ -19,7 +19,10 @@ import io.raceproof.stores.redis.model.RedisSeedHints;
 import io.raceproof.stores.redis.model.RedisValue;
 import io.raceproof.stores.redis.model.Resp;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +73,24 @@ record RedisEvent(
     }
     effects.addAll(findEffects());
     return effects;
+  }
+
+  /** Collects the keys whose time to live the hints of all their {@code commands} leave unknown. */
+  static Set<DatabaseKey> collectKeysWithUnknownTtl(List<RedisEvent> commands) {
+    Map<DatabaseKey, Boolean> unknownByKey = new HashMap<>();
+    for (RedisEvent command : commands) {
+      command.request.commands().stream()
+          .limit(1)
+          .flatMap(first -> CommandTable.findKeys(first).stream().limit(1))
+          .forEach(
+              key ->
+                  unknownByKey.merge(
+                      new DatabaseKey(command.database, key),
+                      command.hints.ttlMillis() == RedisSeedHints.UNKNOWN_TTL,
+                      Boolean::logicalAnd));
+    }
+    unknownByKey.values().removeIf(unknown -> !unknown);
+    return unknownByKey.keySet();
   }
 
   /** A blocking pop executes at the end of its wait. */

@@ -31,6 +31,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -130,10 +131,16 @@ final class RedisStore implements PrivateStore, PrivateBroker {
     server.executeCommand(0, RedisCommand.of("FLUSHALL"));
     server.executeCommand(0, RedisCommand.of("SCRIPT", "FLUSH"));
     Map<DatabaseKey, KeyContent> contents = new HashMap<>();
+    Set<DatabaseKey> unprobedKeys = RedisEvent.collectKeysWithUnknownTtl(replayed);
     for (Map.Entry<DatabaseKey, KeyImage> entry : images.entrySet()) {
       KeyContent content = entry.getValue().applyTo(KeyContent.ABSENT);
       content.writeTo(server, entry.getKey());
-      applyTtl(entry.getKey(), entry.getValue().estimateTtlMillis());
+      OptionalLong ttl = entry.getValue().estimateTtlMillis();
+      applyTtl(
+          entry.getKey(),
+          ttl.isEmpty() && unprobedKeys.contains(entry.getKey())
+              ? OptionalLong.of(StoreState.Entry.UNKNOWN_TTL_MILLIS)
+              : ttl);
       contents.put(entry.getKey(), content);
     }
     queues.beginRun(contents);

@@ -48,6 +48,7 @@ final class RecordingClient implements Closeable {
   private long traceId = 1;
   private int networkId;
   private int refusedDatabase;
+  private boolean probesTtl = true;
   private long nowMicros = START_MILLIS * 1000;
 
   RecordingClient(StoreSet stores) throws IOException {
@@ -79,6 +80,10 @@ final class RecordingClient implements Closeable {
     refusedDatabase = index;
   }
 
+  void stopTtlProbes() {
+    probesTtl = false;
+  }
+
   void advanceClock(Duration duration) {
     nowMicros += duration.toNanos() / 1000;
   }
@@ -107,7 +112,9 @@ final class RecordingClient implements Closeable {
             List.of(),
             probe == null ? RedisValue.Nil.INSTANCE : sendCommand(probe),
             networkId,
-            ttlProbe == null ? 0 : Math.max(0, sendCommand(ttlProbe).asLong()),
+            !probesTtl
+                ? RedisSeedHints.UNKNOWN_TTL
+                : ttlProbe == null ? 0 : Math.max(0, sendCommand(ttlProbe).asLong()),
             "",
             refusedDatabase);
     if (request.transaction()) {

@@ -127,6 +127,23 @@ class RedisStoreTest {
   }
 
   @Test
+  void seedsAnUnknownTimeToLiveOnlyIfNoCommandRevealsIt() throws IOException {
+    client.sendCommand("MSET probed 1 unprobed 2");
+    client.recordCommand("GET probed");
+    client.stopTtlProbes();
+    client.recordCommand("GET probed");
+    client.recordCommand("GET unprobed");
+
+    stores.deriveSeed(client.takeTraces(), event -> true).resetStores();
+
+    assertThat(stores.snapshotState().entries())
+        .hasSize(2)
+        .filteredOn(StoreState.Entry::hasUnknownTtl)
+        .map(entry -> entry.key().key())
+        .containsExactly("unprobed");
+  }
+
+  @Test
   void checkpointRestoresWhatASnapshotOmits() throws IOException {
     client.recordCommand("GET stock");
     Seed seed = stores.deriveSeed(client.takeTraces(), event -> true);

@@ -14,6 +14,7 @@ import io.raceproof.stores.sql.model.SqlTemplate;
 import io.raceproof.stores.sql.model.SqlValue;
 import io.raceproof.stores.sql.model.StatementCache;
 import io.raceproof.stores.sql.model.StatementModel;
+import io.raceproof.stores.sql.model.StatementModel.Assignment;
 import io.raceproof.stores.sql.model.StatementModel.ColumnReference;
 import io.raceproof.stores.sql.model.StatementModel.JoinCondition;
 import io.raceproof.stores.sql.model.StatementModel.Output;
@@ -402,5 +403,14 @@ record BoundStatement(
                     condition.operands(),
                     condition.ignoresCase()))
         .toList();
+  }
+
+  /** Whether this write sets {@code column} of {@code row}, whatever it held. */
+  boolean replacesCell(Row row, String column) {
+    return getTarget().identifies(row)
+        && getModel().assignments().stream()
+            .anyMatch(
+                assignment ->
+                    assignment.column().equals(column) && assignment.mode() == Assignment.Mode.SET);
   }
 }

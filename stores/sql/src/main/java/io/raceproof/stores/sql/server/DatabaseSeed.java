@@ -6,6 +6,7 @@ import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventId;
+import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.run.StoreState;
 import io.raceproof.stores.api.UnknownRead;
@@ -103,6 +104,31 @@ final class DatabaseSeed {
     reads.addAll(new UnknownReadFinder(database, state, recorded).findUnknownReads(run));
     reads.addAll(new SubqueryConflicts(database, overlappedTemplates).listReads(run));
     return reads;
+  }
+
+  Set<Resource> collectPlaceholders() {
+    Set<Resource> cells = new HashSet<>();
+    for (Table table : rowsByTable.keySet()) {
+      for (RowHistory row :
+          table.getRowKey().isEmpty() ? List.<RowHistory>of() : state.listSeedRows(table)) {
+        Row known = SeedBuilder.getKnownCells(row, database);
+        table.listColumnNames().stream()
+            .filter(
+                column -> !known.getValue(column).isKnown() && !isReplaced(table, known, column))
+            .forEach(
+                column ->
+                    cells.add(
+                        database.createResource(table.formatRowKey(row.getStoredRow()), column)));
+      }
+    }
+    return cells;
+  }
+
+  private boolean isReplaced(Table table, Row row, String column) {
+    return state.getReplayedStatements().stream()
+        .filter(write -> write.getModel().kind().isWrite() && !write.scans().isEmpty())
+        .anyMatch(
+            write -> write.getTarget().table().equals(table) && write.replacesCell(row, column));
   }
 
   Map<EventId, Set<Access>> resolveAccesses(List<Event> runEvents) throws SQLException {

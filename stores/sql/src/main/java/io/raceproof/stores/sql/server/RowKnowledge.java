@@ -3,7 +3,6 @@ package io.raceproof.stores.sql.server;
 import io.raceproof.stores.api.GeneratedKeys;
 import io.raceproof.stores.api.Placeholder;
 import io.raceproof.stores.sql.model.SqlValue;
-import io.raceproof.stores.sql.model.StatementModel.Assignment;
 import io.raceproof.stores.sql.model.StatementModel.Kind;
 import java.util.ArrayList;
 import java.util.List;
@@ -172,12 +171,7 @@ final class RowKnowledge {
   }
 
   private boolean wasOverwritten(Table table, Row row, String column) {
-    return streamWrites(table)
-        .filter(write -> write.getTarget().identifies(row))
-        .flatMap(write -> write.getModel().assignments().stream())
-        .anyMatch(
-            assignment ->
-                assignment.column().equals(column) && assignment.mode() == Assignment.Mode.SET);
+    return streamWrites(table).anyMatch(write -> write.replacesCell(row, column));
   }
 
   boolean isReadInRecording(Table table, String column) {

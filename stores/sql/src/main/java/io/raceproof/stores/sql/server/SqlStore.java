@@ -384,6 +384,13 @@ final class SqlStore implements PrivateStore {
           .toList();
     }
 
+    @Override
+    public Set<Resource> collectPlaceholders() {
+      Set<Resource> cells = new HashSet<>();
+      forEachDatabase(seed -> cells.addAll(seed.collectPlaceholders()));
+      return cells;
+    }
+
     void forEachDatabase(DatabaseAction action) {
       synchronized (SqlStore.this) {
         try {

@@ -1,0 +1,64 @@
+package io.raceproof.oracle.comparison.probe;
+
+import io.raceproof.oracle.comparison.Comparison;
+import io.raceproof.oracle.experiment.Probe;
+import io.raceproof.oracle.outcome.Cell;
+import io.raceproof.oracle.outcome.Observation;
+import io.raceproof.oracle.outcome.StepAccess;
+import io.raceproof.protocol.event.AccessType;
+
+/**
+ * Tests whether a job would reach a key in every run. A probe starts from what the job's recorded
+ * example read, which may be a work item that it has consumed since, or the absence of a marker
+ * that it has set.
+ */
+record JobRecurrence(Comparison comparison) {
+  /** Whether {@code job} consumes none of its example's state, or reaches the key again. */
+  boolean recursOn(Probes.BoundProbe job, Cell cell) {
+    Probes probes = new Probes(comparison);
+    Probe first = job.probe();
+    Probe second = first.withDelay(first.delay().plus(comparison.getMaxStaleness()));
+    return probes
+            .runProbe(job, comparison.getSuspect().toExperiment())
+            .filter(run -> !consumesState(run))
+            .isPresent()
+        || comparison
+            .getObserver()
+            .observeRaw(comparison.getSuspect().toExperiment().withProbe(first).withProbe(second))
+            .filter(
+                run -> run.streamAccesses().anyMatch(access -> probes.concernsCell(access, cell)))
+            .isPresent();
+  }
+
+  /** Whether the job reads and changes keys of a pattern that no actor writes. */
+  private boolean consumesState(Observation run) {
+    return run.streamAccesses()
+        .filter(write -> write.isWrite() && !write.isAddition())
+        .filter(
+            write ->
+                comparison
+                    .getSuspect()
+                    .streamAccesses()
+                    .noneMatch(other -> other.isWrite() && haveSamePattern(other, write)))
+        .filter(write -> !isLock(run, write))
+        .anyMatch(
+            write ->
+                run.streamAccesses()
+                    .anyMatch(read -> read.getType().isRead() && haveSamePattern(read, write)));
+  }
+
+  /** Whether the job claims the key of {@code write}, which is free again in time. */
+  private boolean isLock(Observation run, StepAccess write) {
+    return run.streamAccesses()
+            .filter(access -> access.getKey().equals(write.getKey()))
+            .limit(1)
+            .allMatch(access -> access.getType() == AccessType.CLAIM)
+        && run.getFinalState().entries().stream()
+            .filter(entry -> entry.key().equals(write.getKey()))
+            .allMatch(new Healing(comparison)::hasShortTtl);
+  }
+
+  private boolean haveSamePattern(StepAccess first, StepAccess second) {
+    return comparison.haveSamePattern(first.getKey(), second.getKey());
+  }
+}

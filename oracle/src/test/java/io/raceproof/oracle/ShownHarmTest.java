@@ -1,0 +1,169 @@
+package io.raceproof.oracle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raceproof.oracle.Judgments.State;
+import io.raceproof.protocol.config.Declarations;
+import io.raceproof.protocol.config.Dependency;
+import io.raceproof.protocol.config.Glob;
+import io.raceproof.protocol.finding.Harm;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A harm that a run has shown is cleared only by a run that shows its repair. */
+class ShownHarmTest {
+  private static final List<String> AMOUNTS = List.of("30", "100");
+
+  @ParameterizedTest
+  @CsvSource({"false, DUPLICATE_EFFECT", "true, LOST_UPDATE"})
+  void judgesTheHarmBesideAnotherRace(boolean skipsEffect, Harm expected) {
+    ModelLaboratory laboratory =
+        ModelLaboratory.of(
+            Map.of("balance:a7", "1000"),
+            "/deposit?account=a7&amount=",
+            AMOUNTS,
+            ShopScenarios::depositAndWelcome);
+    Dependency mails =
+        new Dependency(
+            new Glob("POST"),
+            new Glob("*/mails"),
+            Dependency.Kind.EFFECT,
+            Dependency.IdempotencyKey.DEFAULT,
+            true);
+    HarmOracle oracle =
+        new HarmOracle(
+            laboratory.createTrial(false, "balance:a7"),
+            new Declarations(List.of(mails), List.of(), List.of()),
+            laboratory,
+            anomaly -> skipsEffect && anomaly.diagnosis().resources().get(0).equals("welcomed:a7"));
+
+    // Both requests read both keys before either writes.
+    Judgment judgment = oracle.judgeRun(laboratory.listInterleavings(List.of(0, 0, 1, 1)).get(0));
+
+    assertThat(Judgments.isProven(judgment)).isTrue();
+    assertThat(((Judgment.Anomalous) judgment).diagnosis().harm()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"work item, ANOMALY", "daily marker, ANOMALY", "lock, CLEARED", "run count, CLEARED"})
+  void trustsAJobOnlyIfItsNextRunRepairsToo(String gate, State expected) {
+    ModelLaboratory laboratory =
+        createDeposits(Map.of("balance:a7", "1000", "pending", "a7", "runs", "4"), "balance:a7");
+    laboratory.setJob("balance:a7", client -> ShopScenarios.resetBalance(client, gate));
+
+    assertThat(Judgments.getState(laboratory.judgeInterleavings(Declarations.NONE)))
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void takesNoWriteToAnotherFieldForARepair() {
+    ModelLaboratory laboratory =
+        createDeposits(Map.of("member:a7#points", "1000"), "member:a7#points");
+    laboratory.setPage("member:a7", ShopScenarios::showTier);
+
+    assertThat(Judgments.getState(laboratory.judgeInterleavings(Declarations.NONE)))
+        .isEqualTo(State.PROVEN);
+  }
+
+  @Test
+  void takesNoLaterRequestThatMovesTheDifferenceForALapse() {
+    ModelLaboratory laboratory =
+        ModelLaboratory.of(
+            Map.of("earnings:a7", "500"),
+            "/earnings?account=a7&step=",
+            List.of("payout", "70"),
+            ShopScenarios::changeEarnings);
+
+    assertThat(Judgments.getState(laboratory.judgeInterleavings(Declarations.NONE)))
+        .isGreaterThanOrEqualTo(State.ANOMALY);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"401, ANOMALY", "404, ANOMALY", "409, CLEARED", "503, CLEARED"})
+  void omitsARefusedRequestOnlyIfItsStatusIsAnAbort(int status, State expected) {
+    ModelLaboratory laboratory =
+        ModelLaboratory.of(
+            Map.of("login:a7", "expired", "grant:a7", "unused"),
+            "/page/profile?account=a7&tab=",
+            List.of("1", "1"),
+            (client, tab) -> ShopScenarios.refreshLogin(client, status));
+
+    assertThat(Judgments.getState(laboratory.judgeInterleavings(Declarations.NONE)))
+        .isEqualTo(expected);
+  }
+
+  static ModelLaboratory createDeposits(Map<String, String> seed, String name) {
+    return ModelLaboratory.of(
+        seed,
+        "/deposit?account=a7&amount=",
+        AMOUNTS,
+        (client, amount) -> ShopScenarios.deposit(client, name, amount));
+  }
+
+  private static final class ShopScenarios {
+    static String deposit(ModelClient client, String name, String amount) {
+      client.set(name, client.getNumber(name) + Long.parseLong(amount));
+      return "ok";
+    }
+
+    static String depositAndWelcome(ModelClient client, String amount) {
+      boolean welcomed = client.get("welcomed:a7") != null;
+      deposit(client, "balance:a7", amount);
+      if (!welcomed) {
+        client.post("/mails", "account=a7", "");
+        client.set("welcomed:a7", "true");
+      }
+      return "ok";
+    }
+
+    static String resetBalance(ModelClient client, String gate) {
+      boolean due =
+          switch (gate) {
+            case "work item" -> client.getAndDelete("pending") != null;
+            case "daily marker" -> client.compareAndSet("retained:refilled", null, "true");
+            case "lock" -> client.compareAndSet("lock", null, "held");
+            default ->
+                client.compareAndSet("runs", client.get("runs"), client.getNumber("runs") + 1);
+          };
+      if (due) {
+        client.set("balance:a7", 1000);
+        client.delete("lock");
+      }
+      return "";
+    }
+
+    static String showTier(ModelClient client) {
+      long points = client.getNumber("member:a7#points");
+      client.set("member:a7#visited", client.readClock());
+      return points > 1020 ? "gold" : "basic";
+    }
+
+    /** A payout's id holds the current minute, so its immediate repetition is a duplicate. */
+    static String changeEarnings(ModelClient client, String step) {
+      if (!step.equals("payout")) {
+        client.append("log:a7", step);
+        client.set("earnings:a7", step);
+        return "ok";
+      }
+      long sum = client.getNumber("earnings:a7");
+      if (!client.compareAndSet("payout:" + client.readClock() / 60_000, null, sum)) {
+        return client.refuseRequest(500);
+      }
+      client.set("earnings:a7", 0);
+      return "ok";
+    }
+
+    static String refreshLogin(ModelClient client, int status) {
+      if (client.get("login:a7").equals("expired")) {
+        if (!client.compareAndSet("grant:a7", "unused", "redeemed")) {
+          return client.refuseRequest(status);
+        }
+        client.set("login:a7", "valid");
+      }
+      return "profile";
+    }
+  }
+}
