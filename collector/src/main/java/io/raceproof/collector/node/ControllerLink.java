@@ -11,6 +11,7 @@ import io.raceproof.protocol.cluster.CollectorHeartbeat;
 import io.raceproof.protocol.cluster.CollectorStatus;
 import io.raceproof.protocol.cluster.EmitterRegistration;
 import io.raceproof.protocol.cluster.HeartbeatReply;
+import io.raceproof.protocol.cluster.LeaderBusyException;
 import io.raceproof.protocol.cluster.Retirement;
 import io.raceproof.protocol.cluster.RosterEntry;
 import java.io.IOException;
@@ -35,6 +36,17 @@ final class ControllerLink {
   private static final long INTERVAL_MICROS = 450_000;
   private static final long STATUS_INTERVAL_MICROS = 900_000;
 
+  /**
+   * A slow leader gets fewer heartbeats, but still two in the 3 s after which it expires a
+   * collector.
+   */
+  private static final long MAX_INTERVAL_MICROS = 1_400_000;
+
+  private static final int INTERVAL_PER_ROUND_TRIP = 3;
+
+  /** After a heartbeat has had no reply for this long, the controllers may be down. */
+  private static final long LATE_REPLY_MICROS = 2_000_000;
+
   /** Exceeds the map changes that the leader can have made since the last known one. */
   private static final long REBUILD_EPOCH_INCREMENT = 16;
 
@@ -53,11 +65,16 @@ final class ControllerLink {
   private long assignmentEpoch;
   private long requestedEpoch;
   private long rosterVersion = -1;
+  private long leaderId;
+  private long lastHeartbeatMicros;
   private long nextHeartbeatMicros;
   private long nextStatusMicros;
   private Set<Long> reportedSlowPeers = Set.of();
   private boolean sending;
   private boolean reachable = true;
+
+  /** Whether the connected emitters were added to {@code registrations} since the last reply. */
+  private boolean repeatsRegistrations;
 
   ControllerLink(
       Platform platform,
@@ -112,7 +129,7 @@ final class ControllerLink {
   void sendHeartbeatIfDue() {
     long now = platform.scheduler().getMonotonicMicros();
     List<Retirement> retirements = new ArrayList<>(prober.listRetirements());
-    if (!reachable) {
+    if (!reachable || (sending && now - lastHeartbeatMicros > LATE_REPLY_MICROS)) {
       saveUpdates();
     }
     CollectorHealth health = healthSource.get();
@@ -126,6 +143,7 @@ final class ControllerLink {
     }
     sending = true;
     reportedSlowPeers = health.slowPeerDelayMillis().keySet();
+    lastHeartbeatMicros = now;
     nextHeartbeatMicros = now + INTERVAL_MICROS;
     CollectorStatus status = null;
     if (now >= nextStatusMicros) {
@@ -149,7 +167,8 @@ final class ControllerLink {
             prober.listAnsweredTargets(),
             owner.getSeals().listNewPatterns(),
             health,
-            status);
+            status,
+            leaderId);
     long sentMicros = platform.scheduler().getWallMicros();
     worker.submitTask(
         () -> platform.registry().sendHeartbeat(heartbeat),
@@ -160,6 +179,7 @@ final class ControllerLink {
   private void handleReply(CollectorHeartbeat heartbeat, HeartbeatReply reply, long sentMicros) {
     sending = false;
     reachable = true;
+    lengthenIntervals(heartbeat);
     heartbeat
         .registrations()
         .forEach(sent -> registrations.remove(sent.origin().emitterId(), sent));
@@ -167,6 +187,17 @@ final class ControllerLink {
       reportedMicros = sentMicros;
     }
     HeartbeatReply.Assignment assignment = reply.assignment();
+    boolean newLeader = leaderId != 0 && reply.leaderId() != leaderId;
+    leaderId = reply.leaderId();
+    if (newLeader && !repeatsRegistrations) {
+      addConnectedEmitters();
+    }
+    repeatsRegistrations = false;
+    if (newLeader && assignment == null) {
+      // A leader of an earlier release has compared only the roster's version.
+      rosterVersion = -1;
+      return;
+    }
     if (assignment != null) {
       assignmentEpoch = assignment.map().epoch();
       rosterVersion = assignment.rosterVersion();
@@ -200,6 +231,25 @@ final class ControllerLink {
     }
   }
 
+  private void lengthenIntervals(CollectorHeartbeat answered) {
+    long roundTripMicros = platform.scheduler().getMonotonicMicros() - lastHeartbeatMicros;
+    long addedMicros =
+        Math.min(MAX_INTERVAL_MICROS, INTERVAL_PER_ROUND_TRIP * roundTripMicros) - INTERVAL_MICROS;
+    if (addedMicros > 0) {
+      nextHeartbeatMicros += addedMicros;
+      nextStatusMicros += answered.status() == null ? 0 : addedMicros;
+    }
+  }
+
+  /**
+   * The controllers may return from a backup, whose roster lacks these emitters and whose version
+   * may equal the known one.
+   */
+  private void addConnectedEmitters() {
+    connectedEmitters.get().forEach(this::addRegistration);
+    repeatsRegistrations = true;
+  }
+
   private void saveUpdates() {
     updateFile.writeUpdates(
         new RosterUpdateFile.Updates(
@@ -210,10 +260,9 @@ final class ControllerLink {
 
   private void handleFailure(Exception failure) {
     sending = false;
-    if (reachable) {
-      // The controllers may return from a backup, whose roster lacks these emitters and whose
-      // version may equal the known one.
-      connectedEmitters.get().forEach(this::addRegistration);
+    // After a timeout, the next reply tells whether the leader has changed.
+    if (!repeatsRegistrations && (leaderId == 0 || !(failure instanceof LeaderBusyException))) {
+      addConnectedEmitters();
       rosterVersion = -1;
     }
     if (reachable && assignmentEpoch > 0) {

@@ -14,6 +14,7 @@ import io.raceproof.protocol.cluster.CandidateSink;
 import io.raceproof.protocol.cluster.CollectorHeartbeat;
 import io.raceproof.protocol.cluster.CollectorRegistry;
 import io.raceproof.protocol.cluster.HeartbeatReply;
+import io.raceproof.protocol.cluster.LeaderBusyException;
 import io.raceproof.protocol.cluster.Member;
 import io.raceproof.protocol.cluster.OfferDecision;
 import io.raceproof.protocol.cluster.PackedCandidate;
@@ -66,6 +67,8 @@ final class SimulatedCollector implements CollectorRegistry, CandidateSink {
   /** Delays every read of the log. */
   long readDelayMicros;
 
+  Consumer<CollectorHeartbeat> onHeartbeat = heartbeat -> {};
+  boolean heartbeatsTimeOut;
   boolean losesOfferReplies;
 
   /** If not null, submissions fail and their witnesses are added here. */
@@ -172,6 +175,10 @@ final class SimulatedCollector implements CollectorRegistry, CandidateSink {
 
   @Override
   public HeartbeatReply sendHeartbeat(CollectorHeartbeat heartbeat) throws IOException {
+    onHeartbeat.accept(heartbeat);
+    if (heartbeatsTimeOut) {
+      throw new LeaderBusyException("the heartbeat timed out");
+    }
     return callController(() -> cluster.controller.sendHeartbeat(heartbeat));
   }
 

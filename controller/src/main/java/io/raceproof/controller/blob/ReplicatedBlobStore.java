@@ -18,11 +18,13 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletionService;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,10 @@ public final class ReplicatedBlobStore implements BlobStore, AutoCloseable {
 
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration REPAIR_TIMEOUT = Duration.ofMinutes(1);
+
+  /** Leaves most of a slow voter's API threads to Raft. */
+  private static final int MAX_COPY_COUNT = 64;
+
   private static final byte[] EMPTY = new byte[0];
 
   private final BlobDirectory local;
@@ -48,6 +54,7 @@ public final class ReplicatedBlobStore implements BlobStore, AutoCloseable {
   private final PeerTransport transport;
   private final ExecutorService threads =
       Executors.newCachedThreadPool(task -> DaemonThreads.createThread("blob-transfer", task));
+  private final Map<String, Semaphore> copyPermitsByVoter = new ConcurrentHashMap<>();
   private final BlobRepair repair;
   private final SecondZoneWait secondZone = new SecondZoneWait();
   private final VerificationProgress progress = new VerificationProgress();
@@ -99,12 +106,26 @@ public final class ReplicatedBlobStore implements BlobStore, AutoCloseable {
         voters.size() / 2 + 1,
         PeerMethod.STORE_BLOB,
         voter -> {
-          byte[] reply = callVoter(voter, PeerMethod.STORE_BLOB, content);
+          byte[] reply = storeCopy(voter, content);
           write.recordCopy(voter);
           return reply;
         });
     write.awaitSecondZone();
     return BlobId.of(content);
+  }
+
+  /** A voter that falls behind gets no more copies, and fetches those blobs later. */
+  private byte[] storeCopy(Voter voter, byte[] content) throws IOException {
+    Semaphore permits =
+        copyPermitsByVoter.computeIfAbsent(voter.id(), unused -> new Semaphore(MAX_COPY_COUNT));
+    if (!permits.tryAcquire()) {
+      throw new IOException(voter.id() + " is still storing " + MAX_COPY_COUNT + " other blobs");
+    }
+    try {
+      return callVoter(voter, PeerMethod.STORE_BLOB, content);
+    } finally {
+      permits.release();
+    }
   }
 
   @Override

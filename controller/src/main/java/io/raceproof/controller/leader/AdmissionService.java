@@ -17,22 +17,23 @@ import io.raceproof.protocol.witness.MissingEvidence.Cause;
 import io.raceproof.protocol.witness.Signature;
 import io.raceproof.protocol.witness.Witness;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
 /** Receives the collectors' offers and candidates. {@link OfferPolicy} decides on the offers. */
 final class AdmissionService implements CandidateSink {
   private static final int MAX_OCCURRENCES_PER_COMMAND = 20_000;
-  private static final long OFFER_TIMEOUT_MILLIS = 1000;
+
+  /** Bounds the time for which a heartbeat waits for the state's lock. */
+  private static final int MAX_OFFERS_PER_LOCK = 32;
 
   /** Finding the backlogs reads the whole queue. */
   private static final Duration BACKLOGS_LIFETIME = Duration.ofSeconds(5);
@@ -45,11 +46,10 @@ final class AdmissionService implements CandidateSink {
   private static final Set<Cause> RETENTION_CAUSES =
       Set.of(Cause.MISSING_BATCH, Cause.EVICTED, Cause.PARTIAL_TRACE);
 
-  /** Lets one request of offers at a time compete with heartbeats for the state's lock. */
-  private final Semaphore offerPermit = new Semaphore(1, /* fair= */ true);
-
   private final StateAccess access;
   private final NodeService nodes;
+  private final BulkQueues queues;
+  private final OfferSpacing spacing = new OfferSpacing();
   private final UntestedClasses untested;
   private final Reservations reservations = new Reservations();
   private final FirstOfferTimes firstOfferTimes = new FirstOfferTimes();
@@ -63,36 +63,26 @@ final class AdmissionService implements CandidateSink {
   AdmissionService(
       StateAccess access,
       NodeService nodes,
+      BulkQueues queues,
       UntestedClasses untested,
       SuppressionFilter suppressions) {
     this.suppressions = suppressions;
     this.access = access;
     this.deduplicator = new OccurrenceDeduplicator(access.getTime());
     this.nodes = nodes;
+    this.queues = queues;
     this.untested = untested;
     this.policy = new OfferPolicy(reservations, untested, suppressions);
   }
 
   @Override
   public List<OfferDecision> offerWitnesses(List<WitnessOffer> offers) throws IOException {
-    try {
-      if (!offerPermit.tryAcquire(OFFER_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)) {
-        throw new IOException(
-            "the leader is overloaded; "
-                + offers.size()
-                + " offers waited "
-                + OFFER_TIMEOUT_MILLIS
-                + " ms");
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("interrupted before deciding on offers");
+    List<OfferDecision> decisions = new ArrayList<>();
+    while (decisions.size() < offers.size()) {
+      int endIndex = Math.min(offers.size(), decisions.size() + MAX_OFFERS_PER_LOCK);
+      decisions.addAll(decideOffers(offers.subList(decisions.size(), endIndex)));
     }
-    try {
-      return decideOffers(offers);
-    } finally {
-      offerPermit.release();
-    }
+    return decisions;
   }
 
   private List<OfferDecision> decideOffers(List<WitnessOffer> offers) throws IOException {
@@ -101,7 +91,8 @@ final class AdmissionService implements CandidateSink {
         state -> {
           Instant now = access.getTime();
           reservations.removeExpired(now);
-          policy.scaleLimits(state.getMembership().getMap().collectors().size());
+          spacing.recordOffers(offers.size(), queues.offers().getBusyTime(), now);
+          policy.scaleLimits(state.getMembership().getMap().collectors().size(), spacing);
           for (WitnessOffer offer : offers) {
             long count = deduplicator.countNewOccurrences(offer, now);
             if (count > 0) {
@@ -122,13 +113,19 @@ final class AdmissionService implements CandidateSink {
   @Override
   public void submitCandidate(PackedCandidate candidate) throws IOException {
     Witness witness = candidate.witness();
+    Instant queuedAt = access.getTime().minus(queues.candidates().getDelay());
     if (!candidate.missingEvidence().isEmpty()) {
       markIncomplete(candidate);
     } else if (!access.callLocked(
         state -> suppressions.isRedundant(state, candidate, access.getTime()))) {
       enqueueCandidate(candidate);
     }
-    access.runLocked(state -> reservations.releaseWitness(witness));
+    access.runLocked(
+        state -> {
+          Instant now = access.getTime();
+          reservations.releaseWitness(witness);
+          reservations.getScale().recordCandidate(Duration.between(queuedAt, now), now);
+        });
   }
 
   private void enqueueCandidate(PackedCandidate candidate) throws IOException {

@@ -18,7 +18,18 @@ final class Alerts {
 
   private static final Duration EVICTION_ALERT_DURATION = Duration.ofDays(1);
 
+  /** Exceeds the default window deadline, for which one silent emitter delays all windows. */
+  private static final Duration MAX_WINDOW_LAG = Duration.ofSeconds(25);
+
   private Alerts() {}
+
+  static List<String> listWindowAlerts(Duration windowLag) {
+    return windowLag.compareTo(MAX_WINDOW_LAG) <= 0
+        ? List.of()
+        : List.of(
+            "The windows of the last %d s are undecided, so their races are not replayed yet; check the load of the collectors and controllers, and the network between them."
+                .formatted(windowLag.toSeconds()));
+  }
 
   static List<String> listEvictionAlerts(SignatureTable signatures, Instant now) {
     return signatures

@@ -3,15 +3,11 @@ package io.raceproof.controller.leader;
 import io.raceproof.controller.state.ControllerState;
 import io.raceproof.controller.state.EpochMicros;
 import io.raceproof.controller.state.Membership;
-import io.raceproof.controller.state.Roster;
 import io.raceproof.controller.state.StateCommand;
-import io.raceproof.protocol.cluster.ClusterMap;
 import io.raceproof.protocol.cluster.CollectorHeartbeat;
 import io.raceproof.protocol.cluster.CollectorRegistry;
 import io.raceproof.protocol.cluster.HeartbeatReply;
 import io.raceproof.protocol.cluster.Member;
-import io.raceproof.protocol.cluster.RosterEntry;
-import io.raceproof.protocol.cluster.ServicePatterns;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -20,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
@@ -47,9 +44,20 @@ final class CollectorService implements CollectorRegistry {
   private final CoverageTracker coverage;
   private final UntestedClasses untested;
   private final Map<Long, Instant> heartbeatTimes = new ConcurrentHashMap<>();
+  private final Assignments assignments = new Assignments();
+  private final NodeService nodes;
+
+  /** By incarnation. A collector is not silent while it waits for a reply. */
+  private final Map<Long, Integer> runningHeartbeatCounts = new ConcurrentHashMap<>();
+
+  /** By incarnation, the commits of {@code AddCollector}, which a repeated heartbeat awaits. */
+  private final Map<Long, CompletableFuture<Boolean>> admissions = new ConcurrentHashMap<>();
+
   private Instant lastExpiryCheckAt;
 
-  CollectorService(StateAccess access, CoverageTracker coverage, UntestedClasses untested) {
+  CollectorService(
+      StateAccess access, NodeService nodes, CoverageTracker coverage, UntestedClasses untested) {
+    this.nodes = nodes;
     this.untested = untested;
     this.access = access;
     this.coverage = coverage;
@@ -58,35 +66,59 @@ final class CollectorService implements CollectorRegistry {
 
   @Override
   public HeartbeatReply sendHeartbeat(CollectorHeartbeat heartbeat) throws IOException {
+    long incarnation = heartbeat.member().incarnation();
+    runningHeartbeatCounts.merge(incarnation, 1, Integer::sum);
+    nodes.recordHeartbeat(heartbeat.member());
+    try {
+      return handleHeartbeat(heartbeat);
+    } finally {
+      heartbeatTimes.put(incarnation, access.getTime());
+      nodes.recordHeartbeat(heartbeat.member());
+      runningHeartbeatCounts.compute(
+          incarnation, (unused, count) -> count == null || count == 1 ? null : count - 1);
+    }
+  }
+
+  private HeartbeatReply handleHeartbeat(CollectorHeartbeat heartbeat) throws IOException {
     Member member = heartbeat.member();
-    heartbeatTimes.put(member.incarnation(), access.getTime());
     admitCollector(heartbeat);
-    access.runLocked(state -> ejections.recordHealth(member, heartbeat.health(), access.getTime()));
+    Optional<StateCommand.UpdateRoster> update =
+        access.callWithPriority(
+            state -> {
+              ejections.recordHealth(member, heartbeat.health(), access.getTime());
+              return findRosterUpdate(state, heartbeat);
+            });
     if (!heartbeat.health().slowPeerDelayMillis().isEmpty()) {
       ejectOutlier();
+    }
+    if (update.isPresent()) {
+      access.commitInBatch(update.get());
+    }
+    Instant receivedAt = access.getTime();
+    return access.readWithPriority(
+        state -> {
+          if (heartbeat.status() != null) {
+            coverage.recordStatus(member.incarnation(), heartbeat.status(), receivedAt);
+          }
+          untested.recordBacklog(member.incarnation(), heartbeat.health().offerBacklog());
+          return assignments.createReply(state, heartbeat);
+        });
+  }
+
+  private Optional<StateCommand.UpdateRoster> findRosterUpdate(
+      ControllerState state, CollectorHeartbeat heartbeat) {
+    if (heartbeat.hasNoUpdates()) {
+      return Optional.empty();
     }
     var update =
         new StateCommand.UpdateRoster(
             heartbeat.registrations(),
             heartbeat.retirements(),
-            access.callLocked(
-                state ->
-                    new ProbeAssignment(state, member.id())
-                        .selectAnswers(heartbeat.answeredTargets())),
+            new ProbeAssignment(state, heartbeat.member().id())
+                .selectAnswers(heartbeat.answeredTargets()),
             heartbeat.servicePatterns(),
-            access.callLocked(
-                state -> state.hasFormat(4) ? EpochMicros.of(coverage.getClusterTime()) : 0L));
-    if (access.callLocked(state -> state.getRoster().isChangedBy(update))) {
-      access.commitCommand(update);
-    }
-    return access.readLinearizable(
-        state -> {
-          if (heartbeat.status() != null) {
-            coverage.recordStatus(member.incarnation(), heartbeat.status());
-          }
-          untested.recordBacklog(member.incarnation(), heartbeat.health().offerBacklog());
-          return createReply(state, heartbeat);
-        });
+            state.hasFormat(4) ? EpochMicros.of(coverage.getClusterTime()) : 0L);
+    return Optional.of(update).filter(state.getRoster()::isChangedBy);
   }
 
   /** The caller holds the state's lock while it uses the result. */
@@ -96,13 +128,23 @@ final class CollectorService implements CollectorRegistry {
 
   private void admitCollector(CollectorHeartbeat heartbeat) throws IOException {
     Member member = heartbeat.member();
-    Optional<String> reason =
-        access.callLocked(state -> findAdmissionReason(state.getMembership(), heartbeat));
-    if (reason.isPresent()) {
-      access.commitCommand(
-          new StateCommand.AddCollector(member, heartbeat.mapEpoch(), access.getTime()));
-      access.runLocked(state -> ejections.markAdmitted(member));
-      LOG.info("Added collector {}: {}", member.id(), reason.get());
+    CompletableFuture<Boolean> admission = new CompletableFuture<>();
+    for (CompletableFuture<Boolean> earlier;
+        (earlier = admissions.putIfAbsent(member.incarnation(), admission)) != null; ) {
+      earlier.join();
+    }
+    try {
+      Optional<String> reason =
+          access.callWithPriority(state -> findAdmissionReason(state.getMembership(), heartbeat));
+      if (reason.isPresent()) {
+        access.commitCommand(
+            new StateCommand.AddCollector(member, heartbeat.mapEpoch(), access.getTime()));
+        access.runLocked(state -> ejections.markAdmitted(member));
+        LOG.info("Added collector {}: {}", member.id(), reason.get());
+      }
+    } finally {
+      admissions.remove(member.incarnation(), admission);
+      admission.complete(true);
     }
   }
 
@@ -138,7 +180,7 @@ final class CollectorService implements CollectorRegistry {
       Instant now = access.getTime();
       EjectionPolicy.Outlier outlier =
           access
-              .callLocked(
+              .callWithPriority(
                   state ->
                       ejections
                           .findOutlier(state.getMembership().getMap(), now)
@@ -162,38 +204,13 @@ final class CollectorService implements CollectorRegistry {
     }
   }
 
-  private static HeartbeatReply createReply(ControllerState state, CollectorHeartbeat heartbeat) {
-    ClusterMap map = state.getMembership().getMap();
-    Roster roster = state.getRoster();
-    if (heartbeat.mapEpoch() == map.epoch() && heartbeat.rosterVersion() == roster.getVersion()) {
-      return new HeartbeatReply(null);
-    }
-    List<RosterEntry> owned =
-        roster.listEntries().stream()
-            .filter(
-                entry ->
-                    map.isOwner(heartbeat.member().id(), entry.registration().origin().emitterId()))
-            .toList();
-    List<ServicePatterns> patterns =
-        owned.stream()
-            .map(entry -> entry.registration().origin().service())
-            .distinct()
-            .map(service -> new ServicePatterns(service, roster.getPatternIds(service)))
-            .filter(known -> !known.patternIds().isEmpty())
-            .toList();
-    return new HeartbeatReply(
-        new HeartbeatReply.Assignment(
-            map,
-            roster.getVersion(),
-            owned,
-            patterns,
-            new ProbeAssignment(state, heartbeat.member().id()).listProbes(),
-            roster.getPurgedThroughMicros()));
-  }
-
   void expireCollectors() throws IOException {
     List<Member> collectors =
-        access.callLocked(state -> state.getMembership().getMap().collectors());
+        access.callLocked(
+            state -> {
+              assignments.retainCollectors(state.getMembership().getMap());
+              return state.getMembership().getMap().collectors();
+            });
     Instant now = access.getTime();
     if (now.isAfter(lastExpiryCheckAt.plus(MAX_MAINTENANCE_GAP))) {
       // This process was stalled, so the missing heartbeats say nothing about the collectors.
@@ -243,9 +260,10 @@ final class CollectorService implements CollectorRegistry {
   }
 
   private boolean isSilent(Member member, Duration timeout, Instant now) {
-    return heartbeatTimes
-        .computeIfAbsent(member.incarnation(), key -> now)
-        .plus(timeout)
-        .isBefore(now);
+    return !runningHeartbeatCounts.containsKey(member.incarnation())
+        && heartbeatTimes
+            .computeIfAbsent(member.incarnation(), key -> now)
+            .plus(timeout)
+            .isBefore(now);
   }
 }

@@ -46,6 +46,10 @@ final class CoverageTracker {
       new TreeMap<>();
 
   private final Map<Long, Instant> processedTimes = new HashMap<>();
+
+  /** By incarnation, the end of the latest decided second, or else the time of the first status. */
+  private final Map<Long, Instant> decidedTimes = new HashMap<>();
+
   private final Map<Long, Long> clockOffsetsMicros = new HashMap<>();
   private final StoreIdentityTracker storeIdentities = new StoreIdentityTracker();
   private final Instant termStartAt;
@@ -115,13 +119,12 @@ final class CoverageTracker {
             member -> !processedTimes.getOrDefault(member.incarnation(), Instant.MIN).isBefore(at));
   }
 
-  void recordStatus(long incarnation, CollectorStatus status) {
-    processedTimes.put(
-        incarnation, access.getTime().minusMillis(status.ingestion().getSealLagMillis()));
+  void recordStatus(long incarnation, CollectorStatus status, Instant receivedAt) {
+    processedTimes.put(incarnation, receivedAt.minusMillis(status.ingestion().getSealLagMillis()));
     statuses.put(incarnation, status);
     storeIdentities.addUsages(status.storeUsages(), access.getTime());
     if (status.clockMicros() != 0) {
-      clockOffsetsMicros.put(incarnation, status.clockMicros() - EpochMicros.of(access.getTime()));
+      clockOffsetsMicros.put(incarnation, status.clockMicros() - EpochMicros.of(receivedAt));
     }
     for (EmitterProgress progress : status.emitters()) {
       progressByEmitter.merge(progress.emitterId(), progress, EmitterProgress::mergeWith);
@@ -130,6 +133,13 @@ final class CoverageTracker {
       recentSeconds
           .computeIfAbsent(second.epochSecond(), key -> new HashMap<>())
           .put(incarnation, second);
+    }
+    List<CollectorStatus.WindowSecond> decided = status.windows().recentSeconds();
+    if (decided.isEmpty()) {
+      decidedTimes.computeIfAbsent(incarnation, unused -> getClusterTime());
+    } else {
+      decidedTimes.put(
+          incarnation, Instant.ofEpochSecond(decided.get(decided.size() - 1).epochSecond() + 1));
     }
     while (recentSeconds.size() > RECENT_SECOND_COUNT) {
       recentSeconds.pollFirstEntry();
@@ -152,10 +162,11 @@ final class CoverageTracker {
   }
 
   Optional<EmitterProgress> findProgress(ControllerState state, long emitterId) {
-    return Stream.concat(
-            state.getRoster().findSavedProgress(emitterId).stream(),
-            Stream.ofNullable(progressByEmitter.get(emitterId)))
-        .reduce(EmitterProgress::mergeWith);
+    EmitterProgress reported = progressByEmitter.get(emitterId);
+    Optional<EmitterProgress> saved = state.getRoster().findSavedProgress(emitterId);
+    return reported == null
+        ? saved
+        : Optional.of(saved.isEmpty() ? reported : saved.get().mergeWith(reported));
   }
 
   List<EmitterProgress> listProgress() {
@@ -186,6 +197,18 @@ final class CoverageTracker {
         DefectSummary.summarizeDefects(state.getRoster(), listDefects(state), getClusterTime()));
   }
 
+  /** Returns how far the latest decided second of the slowest collector lies in the past. */
+  Duration measureWindowLag(ControllerState state) {
+    Instant now = getClusterTime();
+    return state.getMembership().getMap().collectors().stream()
+        .filter(
+            member ->
+                findStatus(state, member).filter(status -> status.windows().open() > 0).isPresent())
+        .map(member -> Duration.between(decidedTimes.getOrDefault(member.incarnation(), now), now))
+        .max(Comparator.naturalOrder())
+        .orElse(Duration.ZERO);
+  }
+
   /** Forgets the collectors and emitters that {@code state} no longer lists. */
   void removeDeparted(ControllerState state) {
     statuses
@@ -193,6 +216,7 @@ final class CoverageTracker {
         .removeIf(
             incarnation -> state.getMembership().getMap().findCollector(incarnation).isEmpty());
     processedTimes.keySet().retainAll(statuses.keySet());
+    decidedTimes.keySet().retainAll(statuses.keySet());
     clockOffsetsMicros.keySet().retainAll(statuses.keySet());
     progressByEmitter
         .keySet()

@@ -48,9 +48,11 @@ public final class LeaderServices {
     RevisionService revisions = new RevisionService(access, coverage);
     nodes = new NodeService(access, revisions);
     UntestedClasses untested = new UntestedClasses();
-    collectors = new CollectorService(access, coverage, untested);
+    collectors = new CollectorService(access, nodes, coverage, untested);
     leases = new LeaseService(access, nodes, untested, configuration);
-    admission = new AdmissionService(access, nodes, untested, new SuppressionFilter(configuration));
+    BulkQueues queues = BulkQueues.create();
+    admission =
+        new AdmissionService(access, nodes, queues, untested, new SuppressionFilter(configuration));
     reviewer = new ReportReviewer(access, nodes, coverage);
     revocations = new RevocationReviewer(access);
     retries = new RetryService(access, nodes, configuration);
@@ -82,6 +84,7 @@ public final class LeaderServices {
             findings,
             status,
             retries,
+            queues,
             webhook,
             revisions,
             new DecisionService(access, coverage, revisions, configuration),
@@ -102,12 +105,13 @@ public final class LeaderServices {
 
   /** Performs the time-driven work. One thread calls this several times per second. */
   public void runMaintenance() throws IOException {
+    nodes.recordMaintenance();
     collectors.expireCollectors();
     leases.runMaintenance();
-    admission.expireOffers();
     Instant now = access.getTime();
     if (!now.isBefore(nextReviewAt)) {
       nextReviewAt = now.plus(REVIEW_INTERVAL);
+      admission.expireOffers();
       lostBlobs.reviewBlobs();
       reviewer.enqueueReruns();
       retries.enqueueRetries();

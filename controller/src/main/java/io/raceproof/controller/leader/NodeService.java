@@ -22,6 +22,11 @@ final class NodeService implements NodeRegistry {
   private static final Logger LOG = LoggerFactory.getLogger(NodeService.class);
   private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(4);
   private static final Duration MAX_REPORT_GAP = Duration.ofSeconds(1);
+
+  /** The time that a running node may need to reach a leader that is new or was stalled. */
+  private static final Duration FIRST_REPORT_TIMEOUT = Duration.ofSeconds(4);
+
+  private static final Duration MAX_MAINTENANCE_GAP = Duration.ofSeconds(3);
   private static final Duration RETENTION = Duration.ofDays(1);
 
   /** Workers hold no data, and an orchestrator gives each replacement a new id. */
@@ -31,13 +36,18 @@ final class NodeService implements NodeRegistry {
   private final RevisionService revisions;
   private final Instant termStartAt;
   private final Map<String, ReceivedReport> reports = new ConcurrentHashMap<>();
+  private volatile Instant reportsDueAt;
+  private volatile Instant maintainedAt;
 
+  /** {@code receivedAt} is also renewed by a collector's heartbeats. */
   private record ReceivedReport(NodeReport report, Instant receivedAt) {}
 
   NodeService(StateAccess access, RevisionService revisions) {
     this.access = access;
     this.revisions = revisions;
     termStartAt = access.getTime();
+    maintainedAt = termStartAt;
+    reportsDueAt = termStartAt.plus(FIRST_REPORT_TIMEOUT);
   }
 
   @Override
@@ -51,11 +61,42 @@ final class NodeService implements NodeRegistry {
       throw new IllegalArgumentException(
           "node id " + member.id() + " is in use by " + otherUrl.get());
     }
-    if (access.callLocked(
-        state -> state.getMembership().findNode(member.id()).filter(member::equals).isEmpty())) {
+    recordHeartbeat(member);
+    ReceivedReport last = reports.get(member.id());
+    if ((last == null || !last.report().member().equals(member))
+        && access.callWithPriority(
+            state ->
+                state.getMembership().findNode(member.id()).filter(member::equals).isEmpty())) {
       access.commitCommand(new StateCommand.RegisterNode(member));
     }
     reports.put(member.id(), new ReceivedReport(report, access.getTime()));
+  }
+
+  /** Renews the last report of the process {@code member}. Needs no lock. */
+  void recordHeartbeat(Member member) {
+    reports.computeIfPresent(
+        member.id(),
+        (unused, last) ->
+            last.report().member().incarnation() == member.incarnation()
+                ? new ReceivedReport(last.report(), access.getTime())
+                : last);
+  }
+
+  /** Records a run of the maintenance thread. After a gap, this process may have missed reports. */
+  void recordMaintenance() {
+    if (isStalled()) {
+      reportsDueAt = access.getTime().plus(FIRST_REPORT_TIMEOUT);
+    }
+    maintainedAt = access.getTime();
+  }
+
+  /** Whether every running node has had the time to report to this leader. */
+  boolean areReportsDue() {
+    return !isStalled() && !access.getTime().isBefore(reportsDueAt);
+  }
+
+  private boolean isStalled() {
+    return access.getTime().isAfter(maintainedAt.plus(MAX_MAINTENANCE_GAP));
   }
 
   @Override

@@ -25,7 +25,7 @@ final class OfferPolicy {
   /** How long after its first offer a class has precedence over the backlog. */
   private static final Duration RECENT_PERIOD = Duration.ofSeconds(15);
 
-  /** The limits on assemblies and repeated offers apply once for each this many collectors. */
+  /** The limits on assemblies and repeated offers may grow once for each this many collectors. */
   private static final int COLLECTORS_PER_LIMIT = 4;
 
   /** Bounds the leader's time for offers. */
@@ -61,6 +61,7 @@ final class OfferPolicy {
   private final RetrySchedule retries = new RetrySchedule();
   private final RetrySchedule sampleRetries = new RetrySchedule();
   private Duration retrySpacing = RETRY_SPACING;
+  private Duration sampleSpacing = SAMPLE_SPACING;
 
   OfferPolicy(Reservations reservations, UntestedClasses untested, SuppressionFilter suppressions) {
     this.suppressions = suppressions;
@@ -68,10 +69,11 @@ final class OfferPolicy {
     this.untested = untested;
   }
 
-  void scaleLimits(int collectorCount) {
+  void scaleLimits(int collectorCount, OfferSpacing spacing) {
     int scale = Math.min(MAX_SCALE, 1 + (collectorCount - 1) / COLLECTORS_PER_LIMIT);
-    reservations.setScale(scale);
-    retrySpacing = RETRY_SPACING.dividedBy(scale);
+    reservations.getScale().setMaxFactor(scale);
+    retrySpacing = spacing.getSpacing(RETRY_SPACING.dividedBy(scale));
+    sampleSpacing = spacing.getSpacing(SAMPLE_SPACING);
   }
 
   OfferDecision decideOffer(
@@ -147,7 +149,7 @@ final class OfferPolicy {
   }
 
   private long takeSampleDelayMillis(Instant now) {
-    return sampleRetries.takeDelayMillis(SAMPLE_MILLIS, SAMPLE_SPACING, now);
+    return sampleRetries.takeDelayMillis(SAMPLE_MILLIS, sampleSpacing, now);
   }
 
   private OfferDecision decideReplay(

@@ -7,7 +7,6 @@ import io.raceproof.protocol.cluster.HeartbeatReply;
 import io.raceproof.protocol.cluster.ProbeTarget;
 import io.raceproof.protocol.cluster.RosterEntry;
 import io.raceproof.protocol.codec.Hashing;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -61,10 +60,10 @@ final class ProbeAssignment {
 
   private boolean isSelected(long emitterId) {
     long ownScore = Hashing.combineHashes(emitterId, ownHash);
-    return Arrays.stream(collectorHashes)
-            .filter(hash -> Hashing.combineHashes(emitterId, hash) > ownScore)
-            .limit(PROBER_COUNT)
-            .count()
-        < PROBER_COUNT;
+    int higherCount = 0;
+    for (int index = 0; index < collectorHashes.length && higherCount < PROBER_COUNT; index++) {
+      higherCount += Hashing.combineHashes(emitterId, collectorHashes[index]) > ownScore ? 1 : 0;
+    }
+    return higherCount < PROBER_COUNT;
   }
 }

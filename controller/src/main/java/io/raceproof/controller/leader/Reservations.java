@@ -26,7 +26,9 @@ final class Reservations {
 
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
 
-  /** A limit on the reservations of one {@link #EXCLUSIVE_PERIOD}, before {@link #setScale}. */
+  /**
+   * A limit on the reservations of one {@link #EXCLUSIVE_PERIOD}, before its {@link QuotaScale}.
+   */
   enum Quota {
     /** Untested anomalous classes that appeared recently. A backlog cannot use this quota. */
     RECENT_ANOMALY(128),
@@ -63,11 +65,10 @@ final class Reservations {
 
   private final Map<Key, Reservation> reservations = new HashMap<>();
   private final Map<Quota, QuotaUsage> usageByQuota = new EnumMap<>(Quota.class);
-  private int scale = 1;
+  private final QuotaScale scale = new QuotaScale();
 
-  /** Multiplies every quota by {@code factor}. */
-  void setScale(int factor) {
-    scale = factor;
+  QuotaScale getScale() {
+    return scale;
   }
 
   /** Returns the witness that has the exclusive reservation of the offer's class. */
@@ -79,7 +80,8 @@ final class Reservations {
 
   /** Returns false if {@code quota} is exhausted. */
   boolean tryReserve(WitnessOffer offer, Quota quota, Instant now) {
-    if (!getUsage(quota).canAdd(offer.witness(), quota.limit * scale)) {
+    if (!getUsage(quota).canAdd(offer.witness(), (int) (quota.limit * scale.getFactor()))) {
+      scale.recordExhaustion(now);
       return false;
     }
     getUsage(quota).addWitness(offer.witness(), now);

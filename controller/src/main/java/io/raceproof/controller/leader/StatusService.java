@@ -2,15 +2,13 @@ package io.raceproof.controller.leader;
 
 import io.raceproof.controller.raft.Consensus;
 import io.raceproof.controller.state.ControllerState;
-import io.raceproof.controller.state.EpochMicros;
 import io.raceproof.controller.state.Job;
 import io.raceproof.protocol.batch.UnwatchedOperation;
 import io.raceproof.protocol.cluster.CollectorStatus;
 import io.raceproof.protocol.cluster.EmitterProgress;
 import io.raceproof.protocol.cluster.Member;
+import io.raceproof.protocol.cluster.NodeDirectory;
 import io.raceproof.protocol.cluster.NodeReport;
-import io.raceproof.protocol.cluster.Retirement;
-import io.raceproof.protocol.cluster.RosterEntry;
 import io.raceproof.protocol.cluster.StatusSource;
 import io.raceproof.protocol.config.Configuration;
 import io.raceproof.protocol.event.Origin;
@@ -21,6 +19,7 @@ import io.raceproof.protocol.status.EventCounts;
 import io.raceproof.protocol.status.NodeStatus;
 import io.raceproof.protocol.status.ReplayQueueStatus;
 import io.raceproof.protocol.status.ServiceCoverage;
+import io.raceproof.protocol.status.WindowStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -35,23 +34,40 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Assembles the cluster status from the replicated state and the leader's memory. */
-final class StatusService implements StatusSource {
+final class StatusService implements StatusSource, NodeDirectory {
   static final Duration SILENCE_THRESHOLD = Duration.ofSeconds(8);
 
-  /** A process that exits refuses probes before its last seal has reached the controller. */
-  private static final Duration LAST_SEAL_DELAY = Duration.ofSeconds(3);
+  /** From this size of the roster on, requests that arrive together share one status. */
+  private static final int MIN_SHARED_EMITTER_COUNT = 500;
 
-  /** The time that a running node may need to find a new leader. */
-  private static final Duration FIRST_REPORT_TIMEOUT = Duration.ofSeconds(4);
+  private static final Duration SHARED_LIFETIME = Duration.ofMillis(500);
 
   private static final int MAX_HOT_KEYS = 20;
 
   private final StateAccess access;
   private final Sources sources;
-  private final Instant reportsDueAt;
   private final FindingCounter findingCounter;
+
+  // Guarded by this object.
+  private @Nullable ClusterStatus sharedStatus;
+  private Instant sharedUntil = Instant.MIN;
+
+  /** The parts of a status that need the state's lock. */
+  private record Snapshot(
+      Instant clusterTime,
+      List<CollectorStatus> collectors,
+      List<EmitterSnapshot> emitters,
+      List<EmitterProgress> reportedProgress,
+      EventCounts purgedEvents,
+      List<NodeStatus> nodes,
+      WindowStatus windows,
+      Duration windowLag,
+      ReplayQueueStatus queue,
+      List<String> failingFindingIds,
+      List<String> stateAlerts) {}
 
   record Sources(
       Consensus consensus,
@@ -69,87 +85,126 @@ final class StatusService implements StatusSource {
     this.access = access;
     this.sources = sources;
     findingCounter = new FindingCounter(access::getTime, sources.findings()::countAllStates);
-    reportsDueAt = access.getTime().plus(FIRST_REPORT_TIMEOUT);
   }
 
   @Override
   public ClusterStatus getStatus() throws IOException {
+    return access.callLocked(state -> state.getRoster().listEntries().size())
+            < MIN_SHARED_EMITTER_COUNT
+        ? createStatus()
+        : getSharedStatus();
+  }
+
+  private synchronized ClusterStatus getSharedStatus() throws IOException {
+    if (sharedStatus == null || !access.getTime().isBefore(sharedUntil)) {
+      sharedStatus = createStatus();
+      sharedUntil = access.getTime().plus(SHARED_LIFETIME);
+    }
+    return sharedStatus;
+  }
+
+  @Override
+  public List<NodeStatus> listNodes() throws IOException {
+    return access.readLinearizable(state -> convertNodes(state, describeNodes(state)));
+  }
+
+  private static List<NodeStatus> convertNodes(ControllerState state, List<NodeStatus> nodes) {
+    return state.hasFormat(3) ? nodes : StatusMigration.convertNodes(nodes);
+  }
+
+  private ClusterStatus createStatus() throws IOException {
     sources.counts().refreshCounts();
     Map<FindingState, Integer> findingCounts = findingCounter.countFindings();
     Set<String> voterIds = sources.consensus().listVoterIds();
-    return access.readLinearizable(
-        state -> {
-          List<CollectorStatus> collectors = sources.coverage().listStatuses(state);
-          List<EmitterStatus> emitters =
-              state.getRoster().listEntries().stream()
-                  .map(entry -> describeEmitter(state, entry))
-                  .sorted(
-                      Comparator.comparing(EmitterStatus::service)
-                          .thenComparing(EmitterStatus::startedAt))
-                  .toList();
-          EventCounts events =
-              emitters.stream()
-                  .map(EmitterStatus::events)
-                  .reduce(state.getRoster().getPurgedEvents(), EventCounts::plus);
-          List<NodeStatus> nodes =
-              state.getMembership().listNodes().stream()
-                  .map(member -> describeNode(state, member))
-                  .toList();
-          ReplayQueueStatus queue = describeQueue(state);
-          List<CollectorStatus.HotKey> hotKeys =
-              collectors.stream()
-                  .flatMap(collector -> collector.hotKeys().stream())
-                  .sorted(
-                      Comparator.comparingLong(CollectorStatus.HotKey::accessesPerSecond)
-                          .reversed())
-                  .limit(MAX_HOT_KEYS)
-                  .toList();
-          List<NodeReport> reports =
-              nodes.stream()
-                  .flatMap(node -> sources.nodes().findLiveReport(node.id()).stream())
-                  .toList();
-          List<ServiceCoverage> services =
-              new ServiceAssessment(
-                      listCatalogServices(reports),
-                      sources.coverage().listProgress(),
-                      collectors.stream()
-                          .flatMap(collector -> collector.coverageGaps().stream())
-                          // A declared dependency is a third party, whose callbacks are no hop.
-                          .filter(
-                              gap ->
-                                  !sources
-                                      .configuration()
-                                      .get()
-                                      .declarations()
-                                      .declaresRoute(gap.subject()))
-                          .toList())
-                  .assessServices(emitters);
-          List<String> alerts = new ArrayList<>(CoverageAlerts.listAlerts(reports, services));
-          alerts.addAll(
-              CoverageAlerts.listIdentityAlerts(sources.coverage().getStoreIdentities(), emitters));
-          alerts.addAll(ZoneAlerts.listAlerts(nodes, voterIds));
-          alerts.addAll(LostBlobReviewer.listAlerts(state));
-          alerts.addAll(sources.webhook().listAlerts());
-          alerts.addAll(Alerts.listEvictionAlerts(state.getSignatures(), access.getTime()));
-          alerts.addAll(
-              Alerts.listAlerts(
-                  sources.coverage().getClusterTime(),
-                  nodes,
-                  emitters,
-                  queue,
-                  sources.leases().listFailingFindingIds(state)));
-          return new ClusterStatus(
-              events,
-              sources.coverage().getWindowStatus(state),
-              state.hasFormat(3) ? nodes : StatusMigration.convertNodes(nodes),
-              emitters,
-              queue,
-              findingCounts,
-              hotKeys,
-              listUnwatched(state),
-              alerts,
-              state.hasFormat(4) ? services : StatusMigration.convertServices(services));
-        });
+    Snapshot snapshot = access.readLinearizable(this::takeSnapshot);
+    List<EmitterStatus> emitters =
+        snapshot.emitters().stream()
+            .map(emitter -> emitter.describeEmitter(snapshot.clusterTime()))
+            .sorted(
+                Comparator.comparing(EmitterStatus::service)
+                    .thenComparing(EmitterStatus::startedAt))
+            .toList();
+    EventCounts events =
+        emitters.stream()
+            .map(EmitterStatus::events)
+            .reduce(snapshot.purgedEvents(), EventCounts::plus);
+    List<CollectorStatus.HotKey> hotKeys =
+        snapshot.collectors().stream()
+            .flatMap(collector -> collector.hotKeys().stream())
+            .sorted(Comparator.comparingLong(CollectorStatus.HotKey::accessesPerSecond).reversed())
+            .limit(MAX_HOT_KEYS)
+            .toList();
+    List<NodeReport> reports =
+        snapshot.nodes().stream()
+            .flatMap(node -> sources.nodes().findLiveReport(node.id()).stream())
+            .toList();
+    List<ServiceCoverage> services = assessServices(snapshot, reports, emitters);
+    List<ClusterStatus.Unwatched> unwatched = listUnwatched(snapshot.emitters());
+    List<String> alerts = new ArrayList<>(CoverageAlerts.listAlerts(reports, services));
+    alerts.addAll(
+        access.callLocked(
+            state ->
+                CoverageAlerts.listIdentityAlerts(
+                    sources.coverage().getStoreIdentities(), emitters)));
+    alerts.addAll(ZoneAlerts.listAlerts(snapshot.nodes(), voterIds));
+    alerts.addAll(snapshot.stateAlerts());
+    alerts.addAll(
+        Alerts.listAlerts(
+            snapshot.clusterTime(),
+            snapshot.nodes(),
+            emitters,
+            snapshot.queue(),
+            snapshot.failingFindingIds()));
+    alerts.addAll(Alerts.listWindowAlerts(snapshot.windowLag()));
+    return access.callLocked(
+        state ->
+            new ClusterStatus(
+                events,
+                snapshot.windows(),
+                convertNodes(state, snapshot.nodes()),
+                emitters,
+                snapshot.queue(),
+                findingCounts,
+                hotKeys,
+                unwatched,
+                alerts,
+                state.hasFormat(4) ? services : StatusMigration.convertServices(services)));
+  }
+
+  private Snapshot takeSnapshot(ControllerState state) {
+    CoverageTracker coverage = sources.coverage();
+    List<String> stateAlerts = new ArrayList<>(LostBlobReviewer.listAlerts(state));
+    stateAlerts.addAll(sources.webhook().listAlerts());
+    stateAlerts.addAll(Alerts.listEvictionAlerts(state.getSignatures(), access.getTime()));
+    return new Snapshot(
+        coverage.getClusterTime(),
+        coverage.listStatuses(state),
+        state.getRoster().listEntries().stream()
+            .map(entry -> EmitterSnapshot.of(state, coverage, entry))
+            .toList(),
+        coverage.listProgress(),
+        state.getRoster().getPurgedEvents(),
+        describeNodes(state),
+        coverage.getWindowStatus(state),
+        coverage.measureWindowLag(state),
+        describeQueue(state),
+        sources.leases().listFailingFindingIds(state),
+        stateAlerts);
+  }
+
+  private List<ServiceCoverage> assessServices(
+      Snapshot snapshot, List<NodeReport> reports, List<EmitterStatus> emitters) {
+    return new ServiceAssessment(
+            listCatalogServices(reports),
+            snapshot.reportedProgress(),
+            snapshot.collectors().stream()
+                .flatMap(collector -> collector.coverageGaps().stream())
+                // A declared dependency is a third party, whose callbacks are no hop.
+                .filter(
+                    gap ->
+                        !sources.configuration().get().declarations().declaresRoute(gap.subject()))
+                .toList())
+        .assessServices(emitters);
   }
 
   /** A controller may run without the catalog that the sandbox workers have. */
@@ -163,66 +218,31 @@ final class StatusService implements StatusSource {
     return services;
   }
 
-  private EmitterStatus describeEmitter(ControllerState state, RosterEntry entry) {
-    Origin origin = entry.registration().origin();
-    Optional<EmitterProgress> progress = sources.coverage().findProgress(state, origin.emitterId());
-    Instant startedAt = EpochMicros.toInstant(entry.registration().startMicros());
-    Instant now = sources.coverage().getClusterTime();
-    Retirement retirement = entry.retirement();
-    if (retirement != null
-        && retirement.cause() == Retirement.Cause.PROBE_REFUSED
-        && retirement.atMicros() > EpochMicros.of(now.minus(LAST_SEAL_DELAY))) {
-      retirement = null;
-    }
-    // A final seal covers all later time.
-    long maxSealMicros = retirement == null ? EpochMicros.of(now) : retirement.atMicros();
-    Optional<Instant> sealedThrough =
-        progress
-            .map(
-                known ->
-                    EpochMicros.toInstant(Math.min(known.sealedThroughMicros(), maxSealMicros)))
-            .filter(startedAt::isBefore);
-    EmitterStatus.State emitterState = EmitterStatus.State.RETIRED;
-    if (retirement == null) {
-      boolean silent =
-          sealedThrough.orElse(startedAt).plus(SILENCE_THRESHOLD).isBefore(now)
-              && !sources.coverage().isAwaitingProgress(origin.emitterId());
-      emitterState = silent ? EmitterStatus.State.SILENT : EmitterStatus.State.LIVE;
-    }
-    return new EmitterStatus(
-        EmitterStatus.formatId(origin.emitterId()),
-        origin.service(),
-        origin.instanceId(),
-        origin.buildDigest(),
-        emitterState,
-        startedAt,
-        sealedThrough.orElse(null),
-        retirement == null ? null : retirement.cause(),
-        retirement != null && retirement.cause() != Retirement.Cause.SHUTDOWN,
-        state.getRoster().mayAccessAnyPattern(origin.service()),
-        state.getRoster().getSavedEvents(origin.emitterId()));
+  private List<NodeStatus> describeNodes(ControllerState state) {
+    Optional<Member> outlier =
+        sources
+            .ejections()
+            .findOutlier(state.getMembership().getMap(), access.getTime())
+            .map(EjectionPolicy.Outlier::member);
+    return state.getMembership().listNodes().stream()
+        .map(member -> describeNode(state, member, outlier.filter(member::equals).isPresent()))
+        .toList();
   }
 
-  private NodeStatus describeNode(ControllerState state, Member member) {
+  private NodeStatus describeNode(ControllerState state, Member member, boolean slow) {
     Optional<NodeReport> report = sources.nodes().findLiveReport(member.id());
     Optional<CollectorStatus> collector = sources.coverage().findStatus(state, member);
     NodeStatus.State nodeState = NodeStatus.State.UP;
     if (report.isEmpty()) {
       nodeState =
-          access.getTime().isBefore(reportsDueAt)
-              ? NodeStatus.State.UNKNOWN
-              : NodeStatus.State.DOWN;
+          sources.nodes().areReportsDue() ? NodeStatus.State.DOWN : NodeStatus.State.UNKNOWN;
     } else if (sources.ejections().isEjected(member)) {
       // Peers eject a killed collector before its last report expires.
       nodeState =
           sources.nodes().hasMissedReports(member.id())
               ? NodeStatus.State.UNKNOWN
               : NodeStatus.State.EJECTED;
-    } else if (sources
-        .ejections()
-        .findOutlier(state.getMembership().getMap(), access.getTime())
-        .filter(outlier -> outlier.member().equals(member))
-        .isPresent()) {
+    } else if (slow) {
       nodeState = NodeStatus.State.SLOW;
     } else if (state.getMembership().isDraining(member.id())) {
       nodeState =
@@ -267,15 +287,13 @@ final class StatusService implements StatusSource {
         state.getSignatures().getEvictedUndecidedCount());
   }
 
-  private List<ClusterStatus.Unwatched> listUnwatched(ControllerState state) {
+  private static List<ClusterStatus.Unwatched> listUnwatched(List<EmitterSnapshot> emitters) {
     record Key(String service, String library, String description) {}
     Map<Key, Long> counts = new LinkedHashMap<>();
-    for (RosterEntry entry : state.getRoster().listEntries()) {
-      Origin origin = entry.registration().origin();
+    for (EmitterSnapshot emitter : emitters) {
+      Origin origin = emitter.entry().registration().origin();
       for (UnwatchedOperation operation :
-          sources
-              .coverage()
-              .findProgress(state, origin.emitterId())
+          Optional.ofNullable(emitter.progress())
               .map(EmitterProgress::unwatched)
               .orElse(List.of())) {
         counts.merge(

@@ -24,4 +24,9 @@ public interface Consensus {
   default long getFirstTerm() {
     return 0;
   }
+
+  /** As {@link #awaitReadIndex}, but frequent calls may wait to share one round of messages. */
+  default void awaitSharedReadIndex() throws IOException {
+    awaitReadIndex();
+  }
 }

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -31,7 +32,6 @@ public final class RaftNode implements Consensus, Closeable {
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
   private static final long REOPEN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final int TIMEOUTS_PER_SCRUB = 10;
-  private static final long TRANSFER_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(15);
 
   private final RaftSettings settings;
   private final PeerTransport transport;
@@ -40,6 +40,8 @@ public final class RaftNode implements Consensus, Closeable {
   private final ForeignLog foreignLog;
   private final PeriodicTask supervisor;
   private final LeaderMonitor monitor = new LeaderMonitor();
+  private final TransferPolicy transfers;
+  private final SharedReadIndex sharedReadIndex = new SharedReadIndex(this::awaitReadIndex);
   private final PeriodicTask prober;
   private final DiskMonitor diskMonitor = new DiskMonitor(System::nanoTime);
   private final PeriodicTask diskProber;
@@ -47,12 +49,22 @@ public final class RaftNode implements Consensus, Closeable {
   private final PeriodicTask scrubTask;
   private final ExecutorService probeThreads =
       Executors.newCachedThreadPool(task -> DaemonThreads.createThread("raft-probe", task));
-  private long nextTransferNanos = System.nanoTime() + TRANSFER_INTERVAL_NANOS;
   private volatile Replica replica;
   private long openedAtNanos = System.nanoTime();
 
   public RaftNode(RaftSettings settings, PeerTransport transport, ReplicatedState state)
       throws IOException {
+    this(settings, transport, state, new CpuSaturation()::measureSaturation);
+  }
+
+  /** {@code saturation} tells whether this process's own load explains its delays. */
+  RaftNode(
+      RaftSettings settings,
+      PeerTransport transport,
+      ReplicatedState state,
+      BooleanSupplier saturation)
+      throws IOException {
+    transfers = new TransferPolicy(System::nanoTime, saturation);
     this.settings = settings;
     this.transport = diskMonitor.guardTransport(transport);
     this.state = state;
@@ -119,6 +131,10 @@ public final class RaftNode implements Consensus, Closeable {
       case CHECK_SNAPSHOT ->
           Json.encodeValue(
               requireReplica().contradictsCommit(Json.decodeValue(request, LogPosition.class)));
+      case START_ELECTION -> {
+        transfers.recordHandover();
+        yield requireReplica().handleRequest(method, request);
+      }
       default -> requireReplica().handleRequest(method, request);
     };
   }
@@ -153,6 +169,11 @@ public final class RaftNode implements Consensus, Closeable {
   @Override
   public void awaitReadIndex() throws IOException {
     replica.awaitReadIndex();
+  }
+
+  @Override
+  public void awaitSharedReadIndex() throws IOException {
+    sharedReadIndex.awaitReadIndex();
   }
 
   /** Returns the term in which this node leads, without confirming that with a majority. */
@@ -312,8 +333,7 @@ public final class RaftNode implements Consensus, Closeable {
         .filter(voter -> !voter.id().equals(getNodeId()))
         .forEach(voter -> probeThreads.execute(() -> monitor.probePeer(voter, transport)));
     Optional<String> successorId = monitor.findSuccessor(getNodeId(), voters.size());
-    if (successorId.isPresent() && isLeader() && System.nanoTime() - nextTransferNanos >= 0) {
-      nextTransferNanos = System.nanoTime() + TRANSFER_INTERVAL_NANOS;
+    if (successorId.isPresent() && isLeader() && transfers.tryTransfer()) {
       LOG.warn(
           "Transferring the leadership to {}: the followers' round trips to {} are outliers: {}",
           successorId.get(),

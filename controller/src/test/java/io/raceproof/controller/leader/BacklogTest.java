@@ -26,6 +26,7 @@ import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.MissingEvidence;
 import io.raceproof.protocol.witness.Witness;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -36,6 +37,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -209,7 +211,27 @@ class BacklogTest {
               .encode());
     }
 
-    assertThat(sink.offerWitnesses(offers)).filteredOn(OfferDecision::accepted).hasSize(3 * 128);
+    List<Integer> acceptedCounts = new ArrayList<>();
+    for (int round = 0; round < 3; round++) {
+      List<Witness> witnesses =
+          LongStream.range(0, CLASS_COUNT)
+              .mapToObj(
+                  index -> Samples.createAnomaly(10_000 * (1L + acceptedCounts.size()) + index))
+              .toList();
+      int acceptedCount = 0;
+      List<OfferDecision> decisions =
+          sink.offerWitnesses(
+              witnesses.stream().map(witness -> new WitnessOffer(witness, true, 1)).toList());
+      for (int index = 0; index < witnesses.size(); index++) {
+        if (decisions.get(index).accepted()) {
+          leader.submitWitness(witnesses.get(index));
+          acceptedCount++;
+        }
+      }
+      acceptedCounts.add(acceptedCount);
+    }
+
+    assertThat(acceptedCounts).containsExactly(128, 3 * 128, 3 * 128);
   }
 
   @Test
@@ -282,10 +304,12 @@ class BacklogTest {
     ExecutorService collectors = Executors.newCachedThreadPool();
     try {
       CompletionService<OfferDecision> replies = new ExecutorCompletionService<>(collectors);
+      RequestQueue queue = leader.getService(BulkQueues.class).offers();
       leader.state.getLock().lock();
       try {
-        for (WitnessOffer offer : offers.subList(0, 2)) {
-          var unused = replies.submit(() -> leader.offerWitness(offer.witness()));
+        for (WitnessOffer offer : offers.subList(0, 3)) {
+          var unused =
+              replies.submit(() -> queue.runRequest(() -> leader.offerWitness(offer.witness())));
         }
         assertThatThrownBy(replies.poll(1, TimeUnit.MINUTES)::get)
             .hasMessageContaining("the leader is overloaded");

@@ -48,6 +48,7 @@ final class TestLeader implements Consensus {
   Configuration configuration = Configuration.EMPTY;
   long settingsFingerprint;
   boolean rejectsCommands;
+  volatile Runnable beforeCommit = () -> {};
   Map<String, Long> ranBuilds = Map.of();
   ConsultedReaders readers = ConsultedReaders.NONE;
   private LeaderServices services;
@@ -169,6 +170,7 @@ final class TestLeader implements Consensus {
     if (rejectsCommands) {
       throw new IOException("no majority stored the command");
     }
+    beforeCommit.run();
     log.add(command);
     state.applyCommand(command);
     // Immediate deletion exposes a blob that the state needs and does not list.

@@ -83,7 +83,9 @@ final class RaftCluster implements AutoCloseable {
               delayRequest(id, address, request);
               return sendRequest(address, method, request, timeout);
             },
-            states.get(ownAddress)));
+            states.get(ownAddress),
+            // The CPU load of this process is that of all nodes and of other tests.
+            () -> false));
   }
 
   void stopNodes(String... ids) throws IOException {

@@ -46,6 +46,11 @@ public record EmitterProgress(
    */
   public EmitterProgress mergeWith(EmitterProgress later) {
     EmitterProgress newer = later.lastSequence >= lastSequence ? later : this;
+    if (missingRanges.isEmpty()
+        && later.missingRanges.isEmpty()
+        && newer.analyzedEvents == Math.max(analyzedEvents, later.analyzedEvents)) {
+      return newer;
+    }
     List<EventRange> unseen =
         EventRange.intersectRanges(listUnseenRanges(), later.listUnseenRanges());
     long end = unseen.remove(unseen.size() - 1).start();

@@ -7,9 +7,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * The controller's answer to a {@link CollectorHeartbeat}.
  *
- * @param assignment null if the heartbeat's map epoch and roster version are both current
+ * @param assignment null if the one that the heartbeat's map epoch and roster version name is
+ *     current
+ * @param leaderId changes with each leader, whose state may be from a backup; 0 from an earlier
+ *     release
  */
-public record HeartbeatReply(@Nullable Assignment assignment) {
+public record HeartbeatReply(@Nullable Assignment assignment, long leaderId) {
   /**
    * A map and the part of the roster that the collector owns under it.
    *
@@ -27,6 +30,10 @@ public record HeartbeatReply(@Nullable Assignment assignment) {
       long purgedThroughMicros) {
     public Assignment {
       probes = Objects.requireNonNullElse(probes, List.of());
+    }
+
+    public Assignment withRosterVersion(long version) {
+      return new Assignment(map, version, roster, servicePatterns, probes, purgedThroughMicros);
     }
   }
 

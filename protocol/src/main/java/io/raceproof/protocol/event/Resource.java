@@ -1,6 +1,7 @@
 package io.raceproof.protocol.event;
 
 import io.raceproof.protocol.codec.Hashing;
+import java.util.regex.Pattern;
 
 /**
  * A unit of shared state.
@@ -11,6 +12,8 @@ import io.raceproof.protocol.codec.Hashing;
  * @param field a hash field, set member or column; empty for the whole key
  */
 public record Resource(String store, String key, String field) {
+  private static final Pattern SERVER = Pattern.compile("://[^/]*");
+
   /**
    * The field of a library's lock. Contention for it is no race, so analysis never receives its
    * accesses; replay orders them like any others.
@@ -24,7 +27,7 @@ public record Resource(String store, String key, String field) {
    * Returns the part of an identity {@code store} that all shards share and no failover changes.
    */
   public static String omitServer(String store) {
-    return store.replaceFirst("://[^/]*", "://");
+    return SERVER.matcher(store).replaceFirst("://");
   }
 
   public boolean isLock() {

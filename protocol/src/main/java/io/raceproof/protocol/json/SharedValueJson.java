@@ -44,18 +44,24 @@ public final class SharedValueJson {
     T decodeValue(ObjectReader reader, JsonParser parser) throws IOException;
   }
 
-  /** The state of one write. While {@code indexes} is null, large values are only counted. */
+  /**
+   * The state of one write. While {@code indexes} is null, large values are counted, and the output
+   * is valid only until one repeats.
+   */
   static final class WriteTable {
     private final Map<Bytes, Integer> counts = new LinkedHashMap<>();
     private @Nullable Map<Bytes, Integer> indexes;
+    private boolean discardsOutput;
 
     void writeBytes(Bytes value, JsonGenerator generator) throws IOException {
       boolean large = value.length() >= MIN_SHARED_BYTES;
       if (indexes == null) {
-        if (large) {
-          counts.merge(value, 1, Integer::sum);
+        discardsOutput |= large && counts.merge(value, 1, Integer::sum) > 1;
+        if (discardsOutput) {
+          generator.writeNull();
+        } else {
+          generator.writeBinary(value.unwrap());
         }
-        generator.writeNull();
         return;
       }
       Integer index = large ? indexes.get(value) : null;
@@ -73,6 +79,7 @@ public final class SharedValueJson {
   /** Writes {@code value} and closes {@code output}. */
   public static void writeValue(OutputStream output, @Nullable Object value) throws IOException {
     WriteTable table = new WriteTable();
+    table.discardsOutput = true;
     ObjectWriter writer = Json.MAPPER.writer().withAttribute(WriteTable.class, table);
     writer.writeValue(OutputStream.nullOutputStream(), value);
     table.counts.values().removeIf(count -> count == 1);
@@ -103,6 +110,12 @@ public final class SharedValueJson {
   public static byte[] encodeValue(@Nullable Object value) {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try {
+      WriteTable table = new WriteTable();
+      byte[] plain =
+          Json.MAPPER.writer().withAttribute(WriteTable.class, table).writeValueAsBytes(value);
+      if (!table.discardsOutput) {
+        return plain;
+      }
       writeValue(output, value);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

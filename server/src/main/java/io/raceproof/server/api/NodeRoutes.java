@@ -4,6 +4,8 @@ import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.raceproof.collector.Collector;
 import io.raceproof.controller.Controller;
+import io.raceproof.controller.leader.BulkQueues;
+import io.raceproof.controller.leader.RequestQueue;
 import io.raceproof.controller.raft.NoLeaderException;
 import io.raceproof.controller.raft.PeerMethod;
 import io.raceproof.protocol.cluster.ExampleHolder;
@@ -151,20 +153,32 @@ final class NodeRoutes {
   }
 
   private void handleControlRequest(Context context) throws IOException {
+    // Jetty closes the connection of a request that fails before its body is read.
+    byte[] body = context.bodyAsBytes();
     ControlMethod method = ControlMethod.parseName(context.pathParam("method"));
     if (backend.controller() == null) {
       // The caller may list a former controller, and must go on to the next one.
       throw new NoLeaderException("a listed node does not have the controller role");
     }
+    Object service = getControlService(method);
+    Optional<RequestQueue> queue =
+        method.findQueue(backend.requireController().getService(BulkQueues.class));
+    context
+        .result(
+            queue.isEmpty()
+                ? method.handleRequest(service, body)
+                : queue.get().runRequest(() -> method.handleRequest(service, body)))
+        .contentType("application/json");
+  }
+
+  private Object getControlService(ControlMethod method) throws NoLeaderException {
     Object service = backend.requireController().getService(method.method().getDeclaringClass());
     // The caller may lack the catalog. If this node does, the caller must still redact with its
     // own.
     if (service instanceof FindingStore store
         && !backend.configuration().getConfiguration().services().isEmpty()) {
-      service = new RedactingFindingStore(store, backend.configuration()::getConfiguration);
+      return new RedactingFindingStore(store, backend.configuration()::getConfiguration);
     }
-    context
-        .result(method.handleRequest(service, context.bodyAsBytes()))
-        .contentType("application/json");
+    return service;
   }
 }

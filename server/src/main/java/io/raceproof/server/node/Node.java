@@ -49,7 +49,6 @@ import java.util.Deque;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,7 +61,6 @@ public final class Node implements AutoCloseable {
   public static final String LOCK_FILE_NAME = "node.lock";
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
   private static final Duration RELOAD_INTERVAL = Duration.ofSeconds(1);
-  private static final Duration READER_REPORT_INTERVAL = Duration.ofSeconds(1);
   private static final Duration EXAMPLE_REPAIR_INTERVAL = Duration.ofMillis(500);
   private static final Duration LIVE_BUILD_INTERVAL = Duration.ofSeconds(2);
   private static final Duration DISCOVERY_INTERVAL = Duration.ofSeconds(5);
@@ -105,8 +103,7 @@ public final class Node implements AutoCloseable {
     if (controller != null) {
       startWebhook(controller, control);
     }
-    CollectorClient collectors =
-        new CollectorClient(client, control.createProxy(StatusSource.class, Duration.ZERO));
+    CollectorClient collectors = new CollectorClient(client, control);
     NodeReporter reporter =
         new NodeReporter(
             options, control.createProxy(NodeRegistry.class, Duration.ZERO), configuration);
@@ -246,16 +243,14 @@ public final class Node implements AutoCloseable {
     components.push(
         PeriodicTask.start("example-repair", EXAMPLE_REPAIR_INTERVAL, repair::runRoundIfDue));
     collector = started;
-    ReaderRegistry readers = control.createProxy(ReaderRegistry.class, Duration.ZERO);
-    AtomicLong cursor = new AtomicLong();
+    ReaderReporter readers =
+        new ReaderReporter(
+            options.member().id(),
+            control.createProxy(ReaderRegistry.class, Duration.ZERO),
+            started.getExamples()::listSites);
     components.push(
         PeriodicTask.start(
-            "reader-report",
-            READER_REPORT_INTERVAL,
-            () ->
-                cursor.set(
-                    readers.reportReaderSites(
-                        options.member().id(), started.getExamples().listSites(cursor.get())))));
+            "reader-report", ReaderReporter.POLL_INTERVAL, readers::sendReportIfDue));
   }
 
   private boolean isDiskFailing(@Nullable Controller controller) {

@@ -2,6 +2,7 @@ package io.raceproof.server.node;
 
 import io.raceproof.protocol.cluster.NodeRegistry;
 import io.raceproof.protocol.cluster.NodeReport;
+import io.raceproof.protocol.cluster.Role;
 import io.raceproof.protocol.config.ServiceEntry;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.replay.worker.SandboxOptions;
@@ -12,6 +13,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells the leader that this node is up. One thread sends reports and one refreshes fingerprints.
@@ -19,6 +22,10 @@ import java.util.Optional;
 final class NodeReporter {
   static final Duration REPORT_INTERVAL = Duration.ofMillis(500);
   static final Duration FINGERPRINT_INTERVAL = Duration.ofSeconds(2);
+
+  /** A collector's heartbeats show that it is up, so it repeats an unchanged report less often. */
+  private static final Duration COLLECTOR_REPEAT_INTERVAL = Duration.ofMillis(1800);
+
   private static final Duration READINESS_TIMEOUT = Duration.ofSeconds(10);
 
   private final NodeOptions options;
@@ -28,6 +35,10 @@ final class NodeReporter {
   private volatile Map<String, Long> fingerprints = Map.of();
   private volatile long settingsFingerprint;
   private volatile long readyUntilNanos = System.nanoTime();
+
+  // Confined to the thread that sends reports.
+  private @Nullable NodeReport receivedReport;
+  private long nextRepeatNanos;
 
   NodeReporter(NodeOptions options, NodeRegistry registry, ConfigurationSource configuration) {
     this.options = options;
@@ -59,7 +70,7 @@ final class NodeReporter {
   void sendReport(boolean diskFailing, long corruptionCount, int usableSlotCount)
       throws IOException {
     SandboxOptions sandbox = options.sandbox();
-    registry.reportNode(
+    NodeReport report =
         new NodeReport(
             options.member(),
             ProcessHandle.current().pid(),
@@ -72,7 +83,16 @@ final class NodeReporter {
                     settingsFingerprint),
             !configuration.isValid(),
             diskFailing,
-            corruptionCount));
+            corruptionCount);
+    if (options.member().roles().equals(Set.of(Role.COLLECTOR))
+        && report.equals(receivedReport)
+        && System.nanoTime() - nextRepeatNanos < 0) {
+      return;
+    }
+    nextRepeatNanos = System.nanoTime() + COLLECTOR_REPEAT_INTERVAL.toNanos();
+    receivedReport = null;
+    registry.reportNode(report);
+    receivedReport = report;
     readyUntilNanos = System.nanoTime() + READINESS_TIMEOUT.toNanos();
   }
 }

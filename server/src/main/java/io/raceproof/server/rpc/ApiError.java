@@ -1,5 +1,6 @@
 package io.raceproof.server.rpc;
 
+import io.raceproof.protocol.cluster.LeaderBusyException;
 import io.raceproof.protocol.cluster.StaleCommandException;
 import io.raceproof.protocol.codec.FormatException;
 import io.raceproof.protocol.json.Json;
@@ -19,6 +20,9 @@ public record ApiError(String error) {
     if (exception instanceof NoSuchElementException) {
       return 404;
     }
+    if (exception instanceof LeaderBusyException) {
+      return 429;
+    }
     return exception instanceof IOException ? 503 : 500;
   }
 
@@ -33,6 +37,7 @@ public record ApiError(String error) {
       case 400, 413 -> throw new IllegalArgumentException(message);
       case 404 -> throw new NoSuchElementException(message);
       case 409 -> throw new StaleCommandException(message);
+      case 429 -> throw new LeaderBusyException(message);
       default -> throw new IOException(message);
     }
   }

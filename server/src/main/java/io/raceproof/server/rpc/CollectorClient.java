@@ -2,6 +2,7 @@ package io.raceproof.server.rpc;
 
 import io.raceproof.protocol.cluster.CollectorDirectory;
 import io.raceproof.protocol.cluster.ExampleSource;
+import io.raceproof.protocol.cluster.NodeDirectory;
 import io.raceproof.protocol.cluster.StatusSource;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.json.Json;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.NoSuchElementException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -30,15 +32,17 @@ public final class CollectorClient implements CollectorDirectory {
   public record Request(OperationQuery query, long nearMicros) {}
 
   private final NodeClient client;
+  private final NodeDirectory directory;
   private final StatusSource statuses;
   private final AbsentCollectors absences = new AbsentCollectors();
   private volatile @Nullable String collectorUrl;
   private Map<String, ExampleSource> exampleSources = Map.of();
   private long listedNanos;
 
-  public CollectorClient(NodeClient client, StatusSource statuses) {
+  public CollectorClient(NodeClient client, ControlClient control) {
     this.client = client;
-    this.statuses = statuses;
+    directory = control.createProxy(NodeDirectory.class, Duration.ZERO);
+    statuses = control.createProxy(StatusSource.class, Duration.ZERO);
   }
 
   @Override
@@ -65,9 +69,7 @@ public final class CollectorClient implements CollectorDirectory {
   public synchronized Map<String, ExampleSource> listExampleSources() throws IOException {
     if (exampleSources.isEmpty() || System.nanoTime() - listedNanos > LISTING_LIFETIME.toNanos()) {
       exampleSources =
-          requireCollectors(
-                  absences.selectCollectors(statuses.getStatus().nodes(), System.nanoTime()))
-              .stream()
+          requireCollectors(absences.selectCollectors(listNodes(), System.nanoTime())).stream()
               .collect(
                   Collectors.toMap(NodeStatus::id, node -> new ExampleClient(client, node.api())));
       listedNanos = System.nanoTime();
@@ -80,12 +82,18 @@ public final class CollectorClient implements CollectorDirectory {
     return absences.mayLackExamples();
   }
 
+  private List<NodeStatus> listNodes() throws IOException {
+    try {
+      return directory.listNodes();
+    } catch (NoSuchElementException unknownMethod) {
+      // The controller runs an earlier release.
+      return statuses.getStatus().nodes();
+    }
+  }
+
   private String selectCollector() throws IOException {
     List<NodeStatus> collectors =
-        requireCollectors(
-            statuses.getStatus().nodes().stream()
-                .filter(node -> node.partitionCount() > 0)
-                .toList());
+        requireCollectors(listNodes().stream().filter(node -> node.partitionCount() > 0).toList());
     return collectors.get(ThreadLocalRandom.current().nextInt(collectors.size())).api();
   }
 

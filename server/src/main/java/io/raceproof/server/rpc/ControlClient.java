@@ -2,19 +2,15 @@ package io.raceproof.server.rpc;
 
 import io.raceproof.controller.Controller;
 import io.raceproof.controller.raft.PeerMethod;
-import io.raceproof.controller.raft.Voter;
 import io.raceproof.controller.raft.VoterStatus;
 import io.raceproof.protocol.json.Json;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
-import java.util.function.BiConsumer;
-import java.util.stream.Collectors;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,18 +18,18 @@ import org.jspecify.annotations.Nullable;
  * in this process, and otherwise over HTTP, starting with the one that answered last. Thread-safe.
  */
 public final class ControlClient {
-  private static final long RETRY_INTERVAL_MILLIS = 100;
+  private static final long MIN_RETRY_MILLIS = 100;
+  private static final long MAX_RETRY_MILLIS = 800;
 
   private final NodeClient client;
   private final @Nullable Controller localController;
 
-  /** In the order in which the next call tries them. Guarded by {@code this}. */
-  private final Deque<String> controllerUrls;
+  private final ControllerUrls controllerUrls;
 
   public ControlClient(
       NodeClient client, List<String> controllerUrls, @Nullable Controller localController) {
     this.client = client;
-    this.controllerUrls = new ArrayDeque<>(controllerUrls);
+    this.controllerUrls = new ControllerUrls(controllerUrls);
     this.localController = localController;
   }
 
@@ -57,7 +53,7 @@ public final class ControlClient {
 
   /** Learns of controllers that were added or removed since this node started. */
   public void refreshControllers() throws IOException {
-    List<String> urls = listUrls();
+    List<String> urls = controllerUrls.listUrls();
     List<String> failures = new ArrayList<>();
     for (String url : urls) {
       try {
@@ -65,7 +61,7 @@ public final class ControlClient {
             client.sendRequest(
                 url, PeerMethod.GET_VOTER_STATUS, new byte[0], Duration.ofSeconds(2));
         VoterStatus status = Json.decodeValue(reply, VoterStatus.class);
-        applyStatus(status);
+        controllerUrls.applyStatus(status);
         if (status.leader()) {
           return;
         }
@@ -80,20 +76,12 @@ public final class ControlClient {
     }
   }
 
-  private synchronized void applyStatus(VoterStatus status) {
-    List<String> voterUrls = status.voters().stream().map(Voter::address).toList();
-    voterUrls.stream()
-        .filter(url -> !controllerUrls.contains(url))
-        .forEach(controllerUrls::addLast);
-    if (status.leader()) {
-      controllerUrls.retainAll(voterUrls);
-    }
-  }
-
   private @Nullable Object callWithRetries(
       ControlMethod method, Object[] arguments, Duration retryTimeout) throws IOException {
     long deadlineNanos = System.nanoTime() + retryTimeout.toNanos();
-    while (true) {
+    for (long delayMillis = MIN_RETRY_MILLIS;
+        ;
+        delayMillis = Math.min(MAX_RETRY_MILLIS, 2 * delayMillis)) {
       try {
         return callLeader(method, arguments);
       } catch (IOException e) {
@@ -101,7 +89,7 @@ public final class ControlClient {
           throw e;
         }
       }
-      Polling.sleepMillis(RETRY_INTERVAL_MILLIS);
+      Polling.sleepMillis(ThreadLocalRandom.current().nextLong(delayMillis / 2, delayMillis));
     }
   }
 
@@ -110,33 +98,7 @@ public final class ControlClient {
       return method.invokeMethod(
           localController.getService(method.method().getDeclaringClass()), arguments);
     }
-    NodeClient.Request request = method.encodeRequest(arguments);
-    List<String> failures = new ArrayList<>();
-    for (String url : listUrls()) {
-      try {
-        byte[] result = client.sendRequest(url, request);
-        moveUrl(url, Deque::addFirst);
-        return method.decodeResult(result);
-      } catch (InterruptedIOException e) {
-        throw e;
-      } catch (IOException e) {
-        moveUrl(url, Deque::addLast);
-        failures.add(e.getMessage());
-      }
-    }
-    throw new IOException(
-        "the controllers have no leader ("
-            + failures.stream().sorted().collect(Collectors.joining("; "))
-            + ")");
-  }
-
-  private synchronized List<String> listUrls() {
-    return List.copyOf(controllerUrls);
-  }
-
-  private synchronized void moveUrl(String url, BiConsumer<Deque<String>, String> insertUrl) {
-    if (controllerUrls.remove(url)) {
-      insertUrl.accept(controllerUrls, url);
-    }
+    LeaderCall call = new LeaderCall(client, controllerUrls, method.encodeRequest(arguments));
+    return method.decodeResult(method.isHedged() ? call.callHedged() : call.callSequentially());
   }
 }

@@ -3,12 +3,15 @@ package io.raceproof.server.rpc;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.ObjectReader;
+import io.raceproof.controller.leader.BulkQueues;
+import io.raceproof.controller.leader.RequestQueue;
 import io.raceproof.protocol.cluster.CandidateSink;
 import io.raceproof.protocol.cluster.CollectorRegistry;
 import io.raceproof.protocol.cluster.ControllerGroup;
 import io.raceproof.protocol.cluster.DecisionStore;
 import io.raceproof.protocol.cluster.EmitterRoster;
 import io.raceproof.protocol.cluster.FindingStore;
+import io.raceproof.protocol.cluster.NodeDirectory;
 import io.raceproof.protocol.cluster.NodeRegistry;
 import io.raceproof.protocol.cluster.ReaderRegistry;
 import io.raceproof.protocol.cluster.ReplayQueue;
@@ -28,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +51,7 @@ public record ControlMethod(Method method) {
               DecisionStore.class,
               EmitterRoster.class,
               FindingStore.class,
+              NodeDirectory.class,
               NodeRegistry.class,
               ReaderRegistry.class,
               ReplayQueue.class,
@@ -116,10 +121,26 @@ public record ControlMethod(Method method) {
                 .readValue(parser));
   }
 
-  /** A heartbeat must leave a paused leader before its successor declares the sender dead. */
+  /** Whether a call is a sign of life, which is idempotent and must find a new leader quickly. */
+  boolean isHedged() {
+    return Set.of("sendHeartbeat", "reportNode", "renewLease").contains(method.getName());
+  }
+
+  /** Returns the queue in which the leader parses and serves this method, if it is bulk work. */
+  public Optional<RequestQueue> findQueue(BulkQueues queues) {
+    return switch (method.getName()) {
+      case "submitCandidate" -> Optional.of(queues.candidates());
+      case "offerWitnesses" -> Optional.of(queues.offers());
+      case "reportReaderSites" -> Optional.of(queues.readerSites());
+      default -> Optional.empty();
+    };
+  }
+
+  /** Bulk calls outlast their queue's timeout, so that none is repeated while it still runs. */
   private Duration getTimeout() {
     return switch (method.getName()) {
-      case "sendHeartbeat", "reportNode", "renewLease" -> Duration.ofSeconds(2);
+      case "sendHeartbeat", "reportNode", "renewLease" -> Duration.ofSeconds(10);
+      case "submitCandidate", "offerWitnesses", "reportReaderSites" -> Duration.ofSeconds(20);
       case "addController", "addControllerOnce", "removeController", "removeControllerOnce" ->
           Duration.ofMinutes(2);
       case "previewProof", "completeJob", "getBundle" -> Duration.ofSeconds(20);

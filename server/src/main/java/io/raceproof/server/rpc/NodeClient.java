@@ -17,12 +17,13 @@ import java.net.Proxy;
 import java.net.URI;
 import java.time.Duration;
 import java.util.NoSuchElementException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * An HTTP client for the API of nodes. An error response becomes the exception that {@link
  * ApiError} assigns to its status; a missing response becomes a {@link ConnectException}.
  * Thread-safe.
+ *
+ * <p>A TLS handshake costs a server more than most requests do. So connections are kept between
+ * bursts, and a request that times out keeps its connection until the late response has arrived.
  */
 public final class NodeClient implements PeerTransport {
   /** The path prefix of requests between controllers. */
@@ -43,6 +47,15 @@ public final class NodeClient implements PeerTransport {
    */
   private static final ExecutorService THREADS =
       Executors.newCachedThreadPool(task -> DaemonThreads.createThread("node-client", task));
+
+  /** How long a connection still waits for a response after its request's timeout. */
+  private static final Duration LINGER_TIMEOUT = Duration.ofSeconds(10);
+
+  static {
+    // The defaults are 5 idle connections for each server, and 5 s. Nodes close them after 300 s.
+    System.getProperties().putIfAbsent("http.maxConnections", "32");
+    System.getProperties().putIfAbsent("http.keepAlive.time.server", "240");
+  }
 
   private final @Nullable SSLSocketFactory tlsSockets;
   private final String token;
@@ -76,6 +89,10 @@ public final class NodeClient implements PeerTransport {
   }
 
   public byte[] sendRequest(String baseUrl, Request request) throws IOException {
+    return startRequest(baseUrl, request).awaitResponse(request.timeout());
+  }
+
+  Exchange startRequest(String baseUrl, Request request) throws IOException {
     if (baseUrl.startsWith("https:") == token.isEmpty()) {
       throw new IllegalArgumentException(
           baseUrl
@@ -84,25 +101,75 @@ public final class NodeClient implements PeerTransport {
                   : " does not use TLS, so no token is sent to it; use https or omit --credentials"));
     }
     HttpURLConnection connection = prepareConnection(baseUrl, request);
-    Future<Response> future = THREADS.submit(() -> exchangeMessages(connection, request));
-    try {
-      Response response = future.get(request.timeout().toMillis(), TimeUnit.MILLISECONDS);
-      if (response.status() / 100 != 2) {
-        ApiError.throwException(baseUrl, response.status(), response.body().unwrap());
+    Exchange exchange = new Exchange(baseUrl, connection);
+    THREADS.execute(
+        () -> {
+          try {
+            exchange.response.complete(exchangeMessages(connection, request));
+          } catch (IOException | RuntimeException e) {
+            exchange.response.completeExceptionally(e);
+          }
+        });
+    return exchange;
+  }
+
+  /** A request in progress. Its caller must await its response or abandon it. */
+  static final class Exchange {
+    private final String baseUrl;
+    private final HttpURLConnection connection;
+    private final CompletableFuture<Response> response = new CompletableFuture<>();
+
+    private Exchange(String baseUrl, HttpURLConnection connection) {
+      this.baseUrl = baseUrl;
+      this.connection = connection;
+    }
+
+    String getBaseUrl() {
+      return baseUrl;
+    }
+
+    /** Passes this exchange to {@code listener} once it has a response or has failed. */
+    void addListener(Consumer<Exchange> listener) {
+      var unused = response.whenComplete((result, failure) -> listener.accept(this));
+    }
+
+    byte[] awaitResponse(Duration timeout) throws IOException {
+      try {
+        Response result = response.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+        if (result.status() / 100 != 2) {
+          ApiError.throwException(baseUrl, result.status(), result.body().unwrap());
+        }
+        return result.body().unwrap();
+      } catch (ExecutionException e) {
+        throw new ConnectException(
+            "cannot reach "
+                + baseUrl
+                + (e.getCause() instanceof ConnectException ? "" : " (" + e.getCause() + ")"));
+      } catch (TimeoutException e) {
+        throw new ConnectException(describeTimeout(timeout));
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new InterruptedIOException("interrupted during a request to " + baseUrl);
+      } finally {
+        abandonRequest();
       }
-      return response.body().unwrap();
-    } catch (ExecutionException e) {
-      throw new ConnectException(
-          "cannot reach "
-              + baseUrl
-              + (e.getCause() instanceof ConnectException ? "" : " (" + e.getCause() + ")"));
-    } catch (TimeoutException e) {
-      THREADS.execute(connection::disconnect);
-      throw new ConnectException(
-          baseUrl + " did not answer within " + request.timeout().toSeconds() + " s");
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("interrupted during a request to " + baseUrl);
+    }
+
+    String describeTimeout(Duration timeout) {
+      return baseUrl + " did not answer within " + timeout.toSeconds() + " s";
+    }
+
+    /** Closes the connection unless the response arrives within {@link #LINGER_TIMEOUT}. */
+    void abandonRequest() {
+      if (!response.isDone()) {
+        CompletableFuture.delayedExecutor(LINGER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS, THREADS)
+            .execute(
+                () -> {
+                  if (!response.isDone()) {
+                    connection.disconnect();
+                  }
+                });
+      }
     }
   }
 
@@ -116,7 +183,7 @@ public final class NodeClient implements PeerTransport {
     connection.setRequestMethod(request.method());
     connection.setInstanceFollowRedirects(false);
     connection.setConnectTimeout((int) CONNECT_TIMEOUT.toMillis());
-    connection.setReadTimeout((int) request.timeout().toMillis());
+    connection.setReadTimeout((int) request.timeout().plus(LINGER_TIMEOUT).toMillis());
     connection.setRequestProperty("Content-Type", "application/octet-stream");
     if (!token.isEmpty()) {
       connection.setRequestProperty("Authorization", "Bearer " + token);

@@ -1,0 +1,57 @@
+package io.raceproof.controller.raft;
+
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+
+/**
+ * Decides when a slow leader hands its role to a follower. That cures a faulty machine or link, but
+ * makes an overload worse. One thread calls {@link #tryTransfer}.
+ */
+final class TransferPolicy {
+  private static final long TRANSFER_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+  /** If the successor of a slow leader is slow too, the machines are probably not the cause. */
+  private static final long HANDOVER_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+  /** One measurement can miss a saturation. */
+  private static final int REQUIRED_MEASUREMENT_COUNT = 3;
+
+  private static final long MEASUREMENT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private final LongSupplier nanoClock;
+  private final BooleanSupplier saturation;
+  private volatile long nextTransferNanos;
+  private long measuredNanos;
+  private int unsaturatedCount;
+
+  TransferPolicy(LongSupplier nanoClock, BooleanSupplier saturation) {
+    this.nanoClock = nanoClock;
+    this.saturation = saturation;
+    measuredNanos = nanoClock.getAsLong();
+    nextTransferNanos = measuredNanos + TRANSFER_INTERVAL_NANOS;
+  }
+
+  /** Records that the leader has handed its role to this node. */
+  void recordHandover() {
+    nextTransferNanos = nanoClock.getAsLong() + HANDOVER_INTERVAL_NANOS;
+  }
+
+  /** Call it at each probe that finds this leader slow. Returns whether to transfer now. */
+  boolean tryTransfer() {
+    long nowNanos = nanoClock.getAsLong();
+    if (nowNanos - nextTransferNanos < 0) {
+      return false;
+    }
+    if (nowNanos - measuredNanos > MEASUREMENT_LIFETIME_NANOS) {
+      unsaturatedCount = 0;
+    }
+    unsaturatedCount = saturation.getAsBoolean() ? 0 : unsaturatedCount + 1;
+    measuredNanos = nanoClock.getAsLong();
+    if (unsaturatedCount < REQUIRED_MEASUREMENT_COUNT) {
+      return false;
+    }
+    nextTransferNanos = nowNanos + TRANSFER_INTERVAL_NANOS;
+    return true;
+  }
+}
