@@ -15,6 +15,7 @@ import io.raceproof.collector.platform.Worker;
 import io.raceproof.protocol.cluster.CandidateSink;
 import io.raceproof.protocol.cluster.CollectorRegistry;
 import io.raceproof.protocol.cluster.ExampleHolder;
+import io.raceproof.protocol.cluster.LogRange;
 import io.raceproof.protocol.cluster.Member;
 import io.raceproof.protocol.cluster.OperationSource;
 import io.raceproof.protocol.event.Event;
@@ -28,6 +29,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -66,9 +68,20 @@ public final class Collector implements OperationSource, Closeable {
 
   @Override
   public List<Event> findOperations(OperationQuery query, long nearMicros) throws IOException {
-    CompletableFuture<List<Event>> result = new CompletableFuture<>();
-    scheduler.scheduleTask(
-        0, () -> Objects.requireNonNull(lookups).findOperations(query, nearMicros, result));
+    return awaitResult(
+        result -> Objects.requireNonNull(lookups).findOperations(query, nearMicros, result));
+  }
+
+  @Override
+  public LogRange readLogRange() throws IOException {
+    return awaitResult(
+        result -> result.complete(Objects.requireNonNull(startedNode).getLogRange()));
+  }
+
+  /** Runs {@code request} on the collector's thread. */
+  private <T> T awaitResult(Consumer<CompletableFuture<T>> request) throws IOException {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    scheduler.scheduleTask(0, () -> request.accept(result));
     try {
       return result.orTimeout(LOOKUP_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
     } catch (CompletionException e) {

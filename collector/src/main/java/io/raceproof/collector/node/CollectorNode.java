@@ -36,6 +36,7 @@ import io.raceproof.collector.window.WindowMonitor;
 import io.raceproof.protocol.cluster.ClusterMap;
 import io.raceproof.protocol.cluster.CollectorHealth;
 import io.raceproof.protocol.cluster.CollectorStatus;
+import io.raceproof.protocol.cluster.LogRange;
 import io.raceproof.protocol.cluster.Member;
 import io.raceproof.protocol.cluster.WindowDefect;
 import java.io.IOException;
@@ -353,6 +354,11 @@ public final class CollectorNode {
                 windowCounter.getOldestOpenMicros(),
                 Math.min(missingBatches.getAwaitedMicros(), unrecordedWriters.getAwaitedMicros()))),
         awaitedMicros != Long.MAX_VALUE);
+  }
+
+  public LogRange getLogRange() {
+    return new LogRange(
+        peers.getMaximum(PeerMessage.Progress::deletedThroughMicros), scheduler.getWallMicros());
   }
 
   private void broadcastProgress() {

@@ -56,7 +56,7 @@ public final class LeaderServices {
     reviewer = new ReportReviewer(access, nodes, coverage);
     revocations = new RevocationReviewer(access);
     retries = new RetryService(access, nodes, configuration);
-    rechecks = new RecheckScheduler(access, retries, configuration);
+    rechecks = new RecheckScheduler(access, coverage, retries, configuration);
     lostBlobs = new LostBlobReviewer(access, blobs);
     FindingService findings = new FindingService(access, admission, coverage, configuration);
     counts = new CountReplicator(access, coverage, untested);
@@ -87,6 +87,7 @@ public final class LeaderServices {
             queues,
             webhook,
             revisions,
+            new LaterCallService(access, coverage, configuration),
             new DecisionService(access, coverage, revisions, configuration),
             new RosterService(access, coverage, revisions));
     nextSaveAt = clock.instant().plus(SAVE_INTERVAL);

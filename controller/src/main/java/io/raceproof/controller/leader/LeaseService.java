@@ -7,6 +7,7 @@ import io.raceproof.controller.state.Priority;
 import io.raceproof.controller.state.Report;
 import io.raceproof.controller.state.StateCommand;
 import io.raceproof.controller.state.StoredProof;
+import io.raceproof.protocol.cluster.LaterCalls;
 import io.raceproof.protocol.cluster.NodeReport;
 import io.raceproof.protocol.cluster.ReplayInputs;
 import io.raceproof.protocol.cluster.ReplayJob;
@@ -64,7 +65,8 @@ final class LeaseService implements ReplayQueue {
       Map<String, String> deployedDigests,
       List<Long> reportedProofs,
       Map<String, Duration> downtimes,
-      boolean acceptsAnomalies) {
+      boolean acceptsAnomalies,
+      List<LaterCalls> laterCalls) {
     static LeasedJob of(
         ControllerState state, Job job, FindingPolicy policy, Map<String, Duration> downtimes) {
       return new LeasedJob(
@@ -77,7 +79,8 @@ final class LeaseService implements ReplayQueue {
           state.getSignatures().isRetry(job) ? state.getRoster().getDeployedDigests() : Map.of(),
           listReportedProofs(state, job),
           downtimes,
-          state.hasFormat(4));
+          state.hasFormat(4),
+          state.getLaterCalls().getResults(job.witness()));
     }
 
     ReplayJob readJob(StateAccess access) throws IOException {
@@ -88,7 +91,8 @@ final class LeaseService implements ReplayQueue {
           deployedDigests,
           reportedProofs,
           downtimes,
-          acceptsAnomalies);
+          acceptsAnomalies,
+          laterCalls);
     }
   }
 

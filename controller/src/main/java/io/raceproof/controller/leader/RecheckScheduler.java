@@ -1,5 +1,7 @@
 package io.raceproof.controller.leader;
 
+import static io.raceproof.controller.leader.LaterCallService.DELIVERY_DELAY;
+
 import io.raceproof.controller.state.ControllerState;
 import io.raceproof.controller.state.EpochMicros;
 import io.raceproof.controller.state.Job;
@@ -10,7 +12,6 @@ import io.raceproof.protocol.config.Configuration;
 import io.raceproof.protocol.finding.Harm;
 import io.raceproof.protocol.witness.ConsultedReaders;
 import java.io.IOException;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,12 +22,10 @@ import java.util.function.Supplier;
  * reader of its keys or may have offset an effect, so the other candidates are dropped without one.
  */
 final class RecheckScheduler {
-  /** Lets the last events and reader sites within {@code max_staleness} arrive. */
-  private static final Duration DELIVERY_DELAY = Duration.ofSeconds(5);
-
   private record DueRecheck(String reportId, boolean required, ConsultedReaders readers) {}
 
   private final StateAccess access;
+  private final CoverageTracker coverage;
   private final RetryService retries;
   private final Supplier<Configuration> configuration;
 
@@ -34,8 +33,12 @@ final class RecheckScheduler {
   private final Instant sitesKnownAt;
 
   RecheckScheduler(
-      StateAccess access, RetryService retries, Supplier<Configuration> configuration) {
+      StateAccess access,
+      CoverageTracker coverage,
+      RetryService retries,
+      Supplier<Configuration> configuration) {
     this.access = access;
+    this.coverage = coverage;
     this.retries = retries;
     this.configuration = configuration;
     sitesKnownAt = access.getTime().plus(DELIVERY_DELAY);
@@ -47,7 +50,10 @@ final class RecheckScheduler {
       return;
     }
     Instant cutoff =
-        now.minus(configuration.get().declarations().maxStaleness()).minus(DELIVERY_DELAY);
+        access
+            .callLocked(state -> coverage.getClusterTime())
+            .minus(configuration.get().declarations().maxStaleness())
+            .minus(DELIVERY_DELAY);
     List<String> queuedIds = new ArrayList<>();
     List<String> droppedIds = new ArrayList<>();
     List<DueRecheck> due = new ArrayList<>();
@@ -62,8 +68,9 @@ final class RecheckScheduler {
               if (!hasJob(state, recheck.job())) {
                 droppedIds.add(report.getId());
               }
-            } else if (EpochMicros.toInstant(recheck.job().witness().endMicros())
-                .isBefore(cutoff)) {
+            } else if (EpochMicros.toInstant(recheck.job().witness().endMicros()).isBefore(cutoff)
+                && !(report.getProof().diagnosis().harm() == Harm.DUPLICATE_EFFECT
+                    && state.getLaterCalls().awaitsSearch(recheck.job().witness()))) {
               due.add(
                   new DueRecheck(
                       report.getId(),

@@ -57,12 +57,14 @@ public final class ControllerState implements ReplicatedState {
       DeletionTable deletions,
       DecisionTable decisions,
       RevisionTable revisions,
+      LaterCallTable laterCalls,
       long firstTerm) {
-    /** The snapshots of earlier releases lack some of the last three tables. */
+    /** The snapshots of earlier releases lack some of the last four tables. */
     Tables {
       deletions = Objects.requireNonNullElseGet(deletions, DeletionTable::new);
       decisions = Objects.requireNonNullElseGet(decisions, DecisionTable::new);
       revisions = Objects.requireNonNullElseGet(revisions, RevisionTable::new);
+      laterCalls = Objects.requireNonNullElseGet(laterCalls, LaterCallTable::new);
     }
 
     static Tables createEmpty() {
@@ -75,12 +77,22 @@ public final class ControllerState implements ReplicatedState {
           new DeletionTable(),
           new DecisionTable(),
           new RevisionTable(),
+          new LaterCallTable(),
           0);
     }
 
     Tables withFirstTerm(long term) {
       return new Tables(
-          membership, roster, signatures, jobs, reports, deletions, decisions, revisions, term);
+          membership,
+          roster,
+          signatures,
+          jobs,
+          reports,
+          deletions,
+          decisions,
+          revisions,
+          laterCalls,
+          term);
     }
 
     /** The jobs are most of a large state, and immutable, so they come last and from a copy. */
@@ -93,6 +105,7 @@ public final class ControllerState implements ReplicatedState {
       json.writePOJOField("deletions", deletions);
       json.writePOJOField("decisions", decisions);
       json.writePOJOField("revisions", revisions);
+      json.writePOJOField("later_calls", laterCalls);
       json.writeNumberField("first_term", firstTerm);
       JobTable copiedJobs = jobs.copyTable();
       resumeCommands.run();
@@ -146,6 +159,10 @@ public final class ControllerState implements ReplicatedState {
 
   public DecisionTable getDecisions() {
     return tables.decisions();
+  }
+
+  public LaterCallTable getLaterCalls() {
+    return tables.laterCalls();
   }
 
   public RevisionTable getRevisions() {
@@ -267,6 +284,8 @@ public final class ControllerState implements ReplicatedState {
       getDecisions().saveDecision(save.decision());
     } else if (command instanceof StateCommand.UpdateRechecks update) {
       replays.updateRechecks(update);
+    } else if (command instanceof StateCommand.SaveLaterCalls save) {
+      getLaterCalls().saveSearch(save);
     } else if (command instanceof StateCommand.ApplyOnce once) {
       if (getRevisions().getStatus(once.request()) == RevisionTable.Status.UNCHANGED) {
         getRevisions().recordChange(once.request(), once.at());

@@ -2,6 +2,7 @@ package io.raceproof.controller.state;
 
 import io.raceproof.protocol.finding.Assessment;
 import io.raceproof.protocol.finding.FindingState;
+import io.raceproof.protocol.finding.Harm;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.ConflictHints;
 import io.raceproof.protocol.witness.ConflictSummary;
@@ -23,6 +24,7 @@ final class ReplayTransitions {
   private final JobTable jobs;
   private final ReportTable reports;
   private final DeletionTable deletions;
+  private final @Nullable LaterCallTable laterCalls;
   private final boolean upgraded;
   private final boolean hasFormat4;
 
@@ -31,6 +33,7 @@ final class ReplayTransitions {
     jobs = state.getJobs();
     reports = state.getReports();
     deletions = state.getDeletions();
+    laterCalls = state.hasFormat(5) ? state.getLaterCalls() : null;
     upgraded = state.hasFormat(3);
     hasFormat4 = state.hasFormat(4);
   }
@@ -88,6 +91,9 @@ final class ReplayTransitions {
             history.getClassHistory(witness).isUntested());
 
     jobs.addJob(job);
+    if (laterCalls != null && witnessClass.isAnomalous() && !job.hints().likelyHarmless()) {
+      laterCalls.addSearch(job);
+    }
     history.clearIncomplete(witness);
     evictSignatures(command.at());
   }
@@ -361,6 +367,9 @@ final class ReplayTransitions {
         && command.inputs() != null
         && (deferred ? report.findRecheck().isEmpty() : summary.equals(report.getProof()))) {
       report.setRecheck(new Recheck(job, command.inputs().readers(), /* queued= */ false));
+      if (laterCalls != null && summary.diagnosis().harm() == Harm.DUPLICATE_EFFECT) {
+        laterCalls.addSearch(job);
+      }
     }
     previousProofs.forEach(
         (reportId, previous) -> {

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.raceproof.controller.blob.BlobId;
 import io.raceproof.protocol.cluster.EmitterProgress;
 import io.raceproof.protocol.cluster.EmitterRegistration;
+import io.raceproof.protocol.cluster.LaterCalls;
 import io.raceproof.protocol.cluster.Member;
 import io.raceproof.protocol.cluster.ReplayInputs;
 import io.raceproof.protocol.cluster.Retirement;
@@ -60,6 +61,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = StateCommand.MergeDecision.class, name = "merge_decision"),
   @JsonSubTypes.Type(value = StateCommand.MergeReport.class, name = "merge_report"),
   @JsonSubTypes.Type(value = StateCommand.MergeSignature.class, name = "merge_signature"),
+  @JsonSubTypes.Type(value = StateCommand.SaveLaterCalls.class, name = "save_later_calls"),
   @JsonSubTypes.Type(value = StateCommand.ApplyBatch.class, name = "apply_batch"),
   @JsonSubTypes.Type(value = StateCommand.UpgradeFormat.class, name = "upgrade_format"),
   @JsonSubTypes.Type(value = StateCommand.MarkAnnounced.class, name = "mark_announced")
@@ -205,6 +207,10 @@ public sealed interface StateCommand {
 
   /** Applies {@code commands} if the request's target is unchanged. Needs format 5. */
   record ApplyOnce(RevisionTable.Request request, List<StateCommand> commands, Instant at)
+      implements StateCommand {}
+
+  /** Ends the search if all {@code results} are complete, or there are none. Needs format 5. */
+  record SaveLaterCalls(String occurrenceId, List<LaterCalls> results, long searchedMicros)
       implements StateCommand {}
 
   /** A record of another history, which replaces none of this one. Needs format 5. */

@@ -5,9 +5,15 @@ import static io.raceproof.controller.leader.Samples.createAssessment;
 import static io.raceproof.controller.leader.Samples.createOutcome;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.raceproof.controller.state.EpochMicros;
+import io.raceproof.controller.state.StateCommand;
+import io.raceproof.protocol.cluster.EmitterRegistration;
+import io.raceproof.protocol.cluster.EmitterRoster;
 import io.raceproof.protocol.cluster.FindingStore;
+import io.raceproof.protocol.cluster.LaterCalls;
 import io.raceproof.protocol.cluster.ReaderRegistry;
 import io.raceproof.protocol.cluster.ReplayJob;
+import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.finding.Assessment;
 import io.raceproof.protocol.finding.Finding;
@@ -18,6 +24,8 @@ import io.raceproof.protocol.witness.ConsultedReaders;
 import io.raceproof.protocol.witness.KeyTemplate;
 import io.raceproof.protocol.witness.ReaderSite;
 import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -71,6 +79,47 @@ class RecheckTest {
 
     assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.CONFIRMED);
     assertThat(leaseAfter(66)).isNull();
+  }
+
+  @Test
+  void queuedJobGetsTheCallsThatTheLogsHadInItsTime() throws IOException {
+    List<LaterCalls> found =
+        List.of(new LaterCalls(1, 0, List.of("POST /refunds"), 0, false, true));
+    List<Instant> searchTimes = new ArrayList<>();
+    leader.searcher =
+        (candidate, maxStaleness, known, complete) -> {
+          searchTimes.add(leader.now);
+          return found;
+        };
+    Instant raceAt = leader.now;
+    leader.submitWitness(Samples.createAnomalyAt(1, raceAt));
+    leader.advanceSeconds(30);
+    leader.startTerm();
+
+    assertThat(leaseAfter(300).laterCalls()).isEqualTo(found);
+    assertThat(searchTimes).hasSize(1);
+    assertThat(searchTimes.get(0)).isBetween(raceAt.plusSeconds(60), raceAt.plusSeconds(70));
+  }
+
+  @Test
+  void secondReplayWaitsForTheBatchesOfASilentEmitter() throws IOException {
+    leader.searcher =
+        (candidate, maxStaleness, known, complete) ->
+            List.of(new LaterCalls(1, 0, List.of(), 0, false, complete));
+    Origin refunder = new Origin(7, "refunder", "refunder-0", "build-1");
+    leader.submitCommand(
+        new StateCommand.UpdateRoster(
+                List.of(new EmitterRegistration(refunder, EpochMicros.of(leader.now), "")),
+                List.of(),
+                List.of(),
+                List.of())
+            .encode());
+    replayNewWitness(PROVEN);
+    assertThat(leaseAfter(90)).isNull();
+
+    leader.getService(EmitterRoster.class).retireEmitter("refunder-0");
+
+    assertThat(leaseAfter(2).laterCalls()).singleElement().matches(LaterCalls::complete);
   }
 
   @Test

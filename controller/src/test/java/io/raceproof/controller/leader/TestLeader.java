@@ -29,6 +29,7 @@ import io.raceproof.protocol.witness.ConsultedReaders;
 import io.raceproof.protocol.witness.Witness;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,6 +52,7 @@ final class TestLeader implements Consensus {
   volatile Runnable beforeCommit = () -> {};
   Map<String, Long> ranBuilds = Map.of();
   ConsultedReaders readers = ConsultedReaders.NONE;
+  LaterCallService.Searcher searcher = (candidate, maxStaleness, known, complete) -> List.of();
   private LeaderServices services;
 
   TestLeader() {
@@ -93,6 +95,11 @@ final class TestLeader implements Consensus {
   void advanceSeconds(int seconds) throws IOException {
     for (int second = 0; second < seconds; second++) {
       now = now.plusSeconds(1);
+      try {
+        getService(LaterCallService.class).runDueSearch(searcher);
+      } catch (NoSuchFileException lostBlob) {
+        // A node logs this, and maintenance then removes the job.
+      }
       services.runMaintenance();
     }
   }

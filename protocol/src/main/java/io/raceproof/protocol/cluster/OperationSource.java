@@ -12,4 +12,8 @@ public interface OperationSource {
    * A query that covers all emitters returns only earlier events.
    */
   List<Event> findOperations(OperationQuery query, long nearMicros) throws IOException;
+
+  default LogRange readLogRange() throws IOException {
+    return LogRange.estimate();
+  }
 }

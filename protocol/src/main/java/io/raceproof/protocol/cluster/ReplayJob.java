@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param downtimes by service, how long it has had no instance; a service that ended long ago is
  *     absent. Null if unknown, as from a controller of an earlier release
  * @param acceptsAnomalies false before state format 4, which reports every proof that it gets
+ * @param laterCalls what the leader has found of the calls that may offset the candidate's effects
  */
 public record ReplayJob(
     long jobId,
@@ -36,17 +37,19 @@ public record ReplayJob(
     Map<String, String> deployedDigests,
     List<Long> reportedProofs,
     @Nullable Map<String, Duration> downtimes,
-    boolean acceptsAnomalies) {
+    boolean acceptsAnomalies,
+    List<LaterCalls> laterCalls) {
   /** A controller of format 4 replays each candidate again whose verdict has this remedy. */
   public static final String UPGRADE_REMEDY =
       "upgrade the controllers, which then list it as an anomaly";
 
   public ReplayJob {
     reportedProofs = Objects.requireNonNullElse(reportedProofs, List.of());
+    laterCalls = Objects.requireNonNullElse(laterCalls, List.of());
   }
 
   public ReplayJob(long jobId, Bytes compressedCandidate, @Nullable Bundle bundle) {
-    this(jobId, compressedCandidate, bundle, Map.of(), List.of(), null, true);
+    this(jobId, compressedCandidate, bundle, Map.of(), List.of(), null, true, List.of());
   }
 
   /** Returns {@code verdict}, or an inconclusive one if the controller would report an anomaly. */

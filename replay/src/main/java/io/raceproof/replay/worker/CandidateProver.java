@@ -1,5 +1,6 @@
 package io.raceproof.replay.worker;
 
+import io.raceproof.protocol.cluster.LaterCalls;
 import io.raceproof.protocol.cluster.OperationSource;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Trace;
@@ -29,7 +30,10 @@ import org.slf4j.LoggerFactory;
  * Replays a candidate, and again with each operation that it lacks and the collectors still hold.
  */
 record CandidateProver(
-    OperationSource operations, CollectorReaders readers, Function<Candidate, Verdict> replay) {
+    OperationSource operations,
+    List<LaterCalls> laterCalls,
+    CollectorReaders readers,
+    Function<Candidate, Verdict> replay) {
   private static final Logger LOGGER = LoggerFactory.getLogger(CandidateProver.class);
   private static final int MAX_QUERY_COUNT = 8;
 
@@ -72,11 +76,11 @@ record CandidateProver(
     if (assessment == null || certificate == null || !assessment.isWitnessed()) {
       return proof;
     }
-    Optional<String> route = new OffsettingCalls(operations, candidate, certificate).findRoute();
-    if (route.isPresent()) {
-      return proof.withAssessment(
-          assessment.markOffset(
-              "production went on to call " + route.get() + " for only one of the effects"));
+    Assessment searched =
+        new OffsettingCalls(operations, laterCalls, candidate, certificate)
+            .completeAssessment(assessment);
+    if (!searched.isWitnessed()) {
+      return proof.withAssessment(searched);
     }
     return readers.mayLackReaders()
         ? proof.withAssessment(

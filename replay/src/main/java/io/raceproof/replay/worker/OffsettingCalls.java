@@ -1,42 +1,48 @@
 package io.raceproof.replay.worker;
 
+import io.raceproof.protocol.cluster.LaterCalls;
 import io.raceproof.protocol.cluster.OperationSource;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.finding.Assessment;
 import io.raceproof.protocol.finding.Certificate;
 import io.raceproof.protocol.run.RunStep;
 import io.raceproof.protocol.witness.Candidate;
-import io.raceproof.protocol.witness.OperationQuery;
 import io.raceproof.replay.plan.Events;
-import io.raceproof.replay.plan.OutsideCauses;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.TimeUnit;
 
 /**
- * Searches the collectors' logs for a call that offsets one of a race's effects, as a refund does
- * that names one of two charges. A call that follows each of them, such as a capture, offsets none.
+ * Tests whether production has offset one of a race's effects, as a refund does that names one of
+ * two charges. A call that follows each of them, such as a capture, offsets none.
+ *
+ * @param known the results of earlier searches
  */
-record OffsettingCalls(OperationSource operations, Candidate candidate, Certificate certificate) {
-  /** Each id costs a lookup. */
-  private static final int MAX_ID_COUNT = 3;
+record OffsettingCalls(
+    OperationSource operations,
+    List<LaterCalls> known,
+    Candidate candidate,
+    Certificate certificate) {
 
-  /** Returns the route of such a call within {@code max_staleness}, if the logs show one. */
-  Optional<String> findRoute() throws IOException {
+  /** Returns {@code assessment}, unwitnessed if an offset exists or cannot be ruled out so far. */
+  Assessment completeAssessment(Assessment assessment) throws IOException {
     List<Event> effects = listBlamedEffects();
-    List<Set<String>> routesByEffect = new ArrayList<>();
-    for (Event effect : effects.size() > 1 ? effects : List.<Event>of()) {
-      routesByEffect.add(fetchLaterRoutes(effect));
+    if (effects.size() < 2) {
+      return assessment;
     }
-    return routesByEffect.stream()
-        .flatMap(Set::stream)
-        .filter(route -> !routesByEffect.stream().allMatch(routes -> routes.contains(route)))
-        .sorted()
-        .findFirst();
+    List<LaterCalls> found =
+        new LaterCallSearch(operations, candidate, certificate.declarations().maxStaleness())
+            .searchCalls(effects, known, /* complete= */ false);
+    Optional<String> offset = LaterCalls.findOffsettingRoute(found);
+    if (offset.isPresent()) {
+      return assessment.markOffset(
+          "production went on to call " + offset.get() + " for only one of the effects");
+    }
+    return found.stream().anyMatch(LaterCalls::hasGap)
+        ? assessment.markUnwitnessed(
+            "a later call may have offset one of the effects, and the collectors no longer hold the calls of that time; the next occurrence will show it")
+        : assessment;
   }
 
   /** The certificate's calls may be minimized, so their recorded counterparts supply the ids. */
@@ -58,19 +64,5 @@ record OffsettingCalls(OperationSource operations, Candidate candidate, Certific
         .filter(Events::isHttpExchange)
         .distinct()
         .toList();
-  }
-
-  private Set<String> fetchLaterRoutes(Event effect) throws IOException {
-    long deadlineMicros =
-        candidate.witness().endMicros()
-            + TimeUnit.MICROSECONDS.convert(certificate.declarations().maxStaleness());
-    Set<String> routes = new HashSet<>();
-    for (String id : OutsideCauses.listReplyIds(effect).stream().limit(MAX_ID_COUNT).toList()) {
-      operations.findOperations(OperationQuery.ofCallsWithId(effect, id), deadlineMicros).stream()
-          .filter(call -> Events.BY_START.compare(effect, call) < 0)
-          .map(call -> Events.describeRoute(call).replace(id, "{}"))
-          .forEach(routes::add);
-    }
-    return routes;
   }
 }

@@ -216,7 +216,7 @@ public final class SandboxWorker implements AutoCloseable {
       Verdict verdict =
           job.bundle() == null
               ? decideCandidate(
-                  candidate,
+                  leased,
                   readers,
                   extended ->
                       slot.proveCandidate(
@@ -294,11 +294,12 @@ public final class SandboxWorker implements AutoCloseable {
 
   /** Applies to the verdicts of {@code replay} the gates that need the cluster. */
   private Verdict decideCandidate(
-      Candidate candidate, CollectorReaders readers, Function<Candidate, Verdict> replay)
+      LeasedJob leased, CollectorReaders readers, Function<Candidate, Verdict> replay)
       throws IOException {
     return new HopProver(
-            new CandidateProver(collectors, readers, replay), configuration.get().declarations())
-        .proveCandidate(candidate);
+            new CandidateProver(collectors, leased.job.laterCalls(), readers, replay),
+            configuration.get().declarations())
+        .proveCandidate(leased.candidate);
   }
 
   /** Only an observed proof gets a preview, since that needs no check for {@link SchemaChanges}. */
@@ -309,8 +310,7 @@ public final class SandboxWorker implements AutoCloseable {
       return;
     }
     try {
-      if (decideCandidate(
-                  leased.candidate, readers, extended -> new Verdict.Reproduced(early.proof()))
+      if (decideCandidate(leased, readers, extended -> new Verdict.Reproduced(early.proof()))
               instanceof Verdict.Reproduced reproduced
           && Reporting.PROVEN.deriveState(reproduced.proof().assessment(), Decision.UNDECIDED)
               == FindingState.CONFIRMED

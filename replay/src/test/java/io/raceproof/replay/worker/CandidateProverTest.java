@@ -46,6 +46,7 @@ class CandidateProverTest {
     CandidateProver prover =
         new CandidateProver(
             null,
+            List.of(),
             new CollectorReaders(null, null),
             unused -> new Verdict.Reproduced(proof, candidate));
 
@@ -64,7 +65,8 @@ class CandidateProverTest {
     for (Verdict verdict :
         List.of(new Verdict.Refuted(""), new Verdict.Benign(""), new Verdict.Ordered(""))) {
       CandidateProver prover =
-          new CandidateProver(null, new CollectorReaders(null, null), candidate -> verdict);
+          new CandidateProver(
+              null, List.of(), new CollectorReaders(null, null), candidate -> verdict);
 
       assertThat(prover.proveCandidate(whole)).isEqualTo(verdict);
       assertThat(prover.proveCandidate(truncated))

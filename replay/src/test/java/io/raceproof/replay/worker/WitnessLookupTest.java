@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.cluster.CollectorDirectory;
 import io.raceproof.protocol.cluster.ExampleSource;
+import io.raceproof.protocol.cluster.LaterCalls;
+import io.raceproof.protocol.cluster.LogRange;
 import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Resource;
@@ -26,6 +28,7 @@ import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.OperationQuery;
 import io.raceproof.replay.plan.TraceBuilder;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +36,7 @@ import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two requests charge one order, as ch_1001 and ch_1002, and the replay's proof is witnessed. */
 class WitnessLookupTest {
@@ -41,6 +45,35 @@ class WitnessLookupTest {
   private final List<Event> loggedCalls = new ArrayList<>();
   private boolean holdersDown;
   private boolean consultsReaders = true;
+  private long nowSeconds = 65;
+  private Duration maxStaleness = Duration.ofSeconds(60);
+  private List<LaterCalls> known = List.of();
+  private final CollectorDirectory collectors =
+      new CollectorDirectory() {
+        @Override
+        public Map<String, ExampleSource> listExampleSources() {
+          return Map.of();
+        }
+
+        @Override
+        public boolean mayLackExamples() {
+          return holdersDown;
+        }
+
+        @Override
+        public LogRange readLogRange() {
+          return new LogRange(getDeletedThroughMicros(), nowSeconds * 1_000_000);
+        }
+
+        @Override
+        public List<Event> findOperations(OperationQuery query, long nearMicros) {
+          return loggedCalls.stream()
+              .filter(call -> query.matches(call) && call.position().startMicros() < nearMicros)
+              .filter(call -> call.position().startMicros() > getDeletedThroughMicros())
+              .filter(call -> call.position().startMicros() <= nowSeconds * 1_000_000)
+              .toList();
+        }
+      };
 
   @ParameterizedTest
   @CsvSource({
@@ -76,6 +109,58 @@ class WitnessLookupTest {
     assertThat(proveCandidate().isWitnessed()).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void expiredLogIsNoEvidenceThatNothingWasRefunded(boolean refunded) throws IOException {
+    if (refunded) {
+      addLoggedCall("/v1/refunds?charge=ch_1002", 6);
+    }
+    nowSeconds = 135;
+
+    Assessment assessment = proveCandidate();
+
+    assertThat(assessment.unwitnessedReason()).contains("no longer hold");
+    assertThat(assessment.offset()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void earlierSearchOutlivesTheLog(boolean refunded) throws IOException {
+    if (refunded) {
+      addLoggedCall("/v1/refunds?charge=ch_1002", 6);
+    }
+    searchAt(65, /* complete= */ true);
+    nowSeconds = 3600;
+
+    Assessment assessment = proveCandidate();
+
+    assertThat(assessment.offset()).isEqualTo(refunded);
+    assertThat(assessment.isWitnessed()).isEqualTo(!refunded);
+  }
+
+  @Test
+  void repeatedSearchesCoverAMaxStalenessBeyondTheRetention() throws IOException {
+    maxStaleness = Duration.ofSeconds(300);
+    addLoggedCall("/v1/charges/ch_1001/capture", 6);
+    addLoggedCall("/v1/charges/ch_1002/capture", 290);
+    for (long seconds = 65; seconds < 400; seconds += 65) {
+      searchAt(seconds, /* complete= */ seconds > 300);
+    }
+
+    assertThat(known).hasSize(2).allMatch(calls -> calls.routes().size() == 1 && !calls.hasGap());
+  }
+
+  private void searchAt(long seconds, boolean complete) throws IOException {
+    nowSeconds = seconds;
+    var search =
+        new LaterCallSearch(collectors, TraceBuilder.createCandidate(first, second), maxStaleness);
+    known = search.searchCalls(search.listPossibleDuplicates(), known, complete);
+  }
+
+  private long getDeletedThroughMicros() {
+    return (nowSeconds - 105) * 1_000_000;
+  }
+
   private void addLoggedCall(String uri, long seconds) {
     long micros = seconds * 1_000_000;
     loggedCalls.add(
@@ -83,30 +168,12 @@ class WitnessLookupTest {
   }
 
   private Assessment proveCandidate() throws IOException {
-    CollectorDirectory collectors =
-        new CollectorDirectory() {
-          @Override
-          public Map<String, ExampleSource> listExampleSources() {
-            return Map.of();
-          }
-
-          @Override
-          public boolean mayLackExamples() {
-            return holdersDown;
-          }
-
-          @Override
-          public List<Event> findOperations(OperationQuery query, long nearMicros) {
-            return loggedCalls.stream()
-                .filter(call -> query.matches(call) && call.position().startMicros() < nearMicros)
-                .toList();
-          }
-        };
     CollectorReaders readers = new CollectorReaders(collectors, Runnable::run);
     Candidate candidate = TraceBuilder.createCandidate(first, second);
     Verdict verdict =
         new CandidateProver(
                 collectors,
+                known,
                 readers,
                 unused -> {
                   if (consultsReaders) {

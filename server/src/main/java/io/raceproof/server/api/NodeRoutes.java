@@ -69,6 +69,10 @@ final class NodeRoutes {
         "/api/v1/services/{id}/startup-calls", this::sendStartupCalls, Permission.ADMINISTER);
     routes.post(NodeClient.RAFT_PATH + "{method}", this::handleRaftRequest, Permission.PEER);
     routes.post(ControlMethod.PATH + "{method}", this::handleControlRequest, Permission.PEER);
+    routes.post(
+        CollectorClient.RANGE_PATH,
+        context -> ApiServer.sendJson(context, backend.requireCollector().readLogRange()),
+        Permission.PEER);
     routes.post(CollectorClient.PATH, this::sendOperations, Permission.PEER);
     routes.post(
         ExampleClient.EXAMPLES_PATH,

@@ -6,6 +6,7 @@ import io.raceproof.collector.DataPort;
 import io.raceproof.collector.example.ExampleRepair;
 import io.raceproof.collector.io.DataTls;
 import io.raceproof.controller.Controller;
+import io.raceproof.controller.leader.LaterCallService;
 import io.raceproof.controller.raft.Voter;
 import io.raceproof.images.CatalogImages;
 import io.raceproof.images.ImagePrefetcher;
@@ -16,6 +17,7 @@ import io.raceproof.protocol.cluster.EmitterRoster;
 import io.raceproof.protocol.cluster.FindingStore;
 import io.raceproof.protocol.cluster.Member;
 import io.raceproof.protocol.cluster.NodeRegistry;
+import io.raceproof.protocol.cluster.OperationSource;
 import io.raceproof.protocol.cluster.ReaderRegistry;
 import io.raceproof.protocol.cluster.ReplayQueue;
 import io.raceproof.protocol.cluster.Role;
@@ -25,6 +27,7 @@ import io.raceproof.protocol.concurrent.DaemonThreads;
 import io.raceproof.protocol.concurrent.PeriodicTask;
 import io.raceproof.protocol.io.PrivateFiles;
 import io.raceproof.replay.worker.CollectorReaders;
+import io.raceproof.replay.worker.LaterCallSearch;
 import io.raceproof.replay.worker.SandboxOptions;
 import io.raceproof.replay.worker.SandboxWorker;
 import io.raceproof.server.api.ApiServer;
@@ -60,6 +63,7 @@ import org.slf4j.LoggerFactory;
 public final class Node implements AutoCloseable {
   public static final String LOCK_FILE_NAME = "node.lock";
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+  private static final Duration LATER_CALL_INTERVAL = Duration.ofMillis(100);
   private static final Duration RELOAD_INTERVAL = Duration.ofSeconds(1);
   private static final Duration EXAMPLE_REPAIR_INTERVAL = Duration.ofMillis(500);
   private static final Duration LIVE_BUILD_INTERVAL = Duration.ofSeconds(2);
@@ -104,6 +108,9 @@ public final class Node implements AutoCloseable {
       startWebhook(controller, control);
     }
     CollectorClient collectors = new CollectorClient(client, control);
+    if (controller != null) {
+      startLaterCallSearch(controller, collectors);
+    }
     NodeReporter reporter =
         new NodeReporter(
             options, control.createProxy(NodeRegistry.class, Duration.ZERO), configuration);
@@ -184,6 +191,23 @@ public final class Node implements AutoCloseable {
       group.addController(member.id(), member.apiUrl());
       LOG.info("{} is a voter again after a restore from before its promotion", member.id());
     }
+  }
+
+  private void startLaterCallSearch(Controller controller, OperationSource collectors) {
+    LaterCallService.Searcher searcher =
+        (candidate, maxStaleness, known, complete) -> {
+          var search = new LaterCallSearch(collectors, candidate, maxStaleness);
+          return search.searchCalls(search.listPossibleDuplicates(), known, complete);
+        };
+    components.push(
+        PeriodicTask.start(
+            "later-call-search",
+            LATER_CALL_INTERVAL,
+            () -> {
+              if (controller.isLeader()) {
+                controller.getService(LaterCallService.class).runDueSearch(searcher);
+              }
+            }));
   }
 
   private void startWebhook(Controller controller, ControlClient control) {

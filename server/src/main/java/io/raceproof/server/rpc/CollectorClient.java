@@ -2,6 +2,7 @@ package io.raceproof.server.rpc;
 
 import io.raceproof.protocol.cluster.CollectorDirectory;
 import io.raceproof.protocol.cluster.ExampleSource;
+import io.raceproof.protocol.cluster.LogRange;
 import io.raceproof.protocol.cluster.NodeDirectory;
 import io.raceproof.protocol.cluster.StatusSource;
 import io.raceproof.protocol.event.Event;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CollectorClient implements CollectorDirectory {
   public static final String PATH = "/internal/operations";
+  public static final String RANGE_PATH = "/internal/log-range";
 
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
 
@@ -47,18 +49,27 @@ public final class CollectorClient implements CollectorDirectory {
 
   @Override
   public List<Event> findOperations(OperationQuery query, long nearMicros) throws IOException {
+    byte[] reply = sendRequest(PATH, Json.encodeValue(new Request(query, nearMicros)));
+    return List.of(Json.decodeValue(reply, Event[].class));
+  }
+
+  @Override
+  public LogRange readLogRange() throws IOException {
+    try {
+      return Json.decodeValue(sendRequest(RANGE_PATH, new byte[0]), LogRange.class);
+    } catch (NoSuchElementException earlierRelease) {
+      return LogRange.estimate();
+    }
+  }
+
+  private byte[] sendRequest(String path, byte[] body) throws IOException {
     String url = collectorUrl;
     if (url == null) {
       url = selectCollector();
       collectorUrl = url;
     }
     try {
-      byte[] reply =
-          client.sendRequest(
-              url,
-              NodeClient.Request.post(
-                  PATH, Json.encodeValue(new Request(query, nearMicros)), TIMEOUT));
-      return List.of(Json.decodeValue(reply, Event[].class));
+      return client.sendRequest(url, NodeClient.Request.post(path, body, TIMEOUT));
     } catch (IOException e) {
       collectorUrl = null;
       throw e;

@@ -1,0 +1,175 @@
+package io.raceproof.controller.leader;
+
+import io.raceproof.controller.state.ControllerState;
+import io.raceproof.controller.state.EpochMicros;
+import io.raceproof.controller.state.KeptCandidate;
+import io.raceproof.controller.state.LaterCallTable;
+import io.raceproof.controller.state.Recheck;
+import io.raceproof.controller.state.SignatureHistory;
+import io.raceproof.controller.state.StateCommand;
+import io.raceproof.protocol.cluster.EmitterProgress;
+import io.raceproof.protocol.cluster.LaterCalls;
+import io.raceproof.protocol.cluster.RosterEntry;
+import io.raceproof.protocol.cluster.WindowDefect;
+import io.raceproof.protocol.config.Configuration;
+import io.raceproof.protocol.json.CompressedJson;
+import io.raceproof.protocol.witness.Candidate;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Runs the searches of the {@link LaterCallTable} before the logs lose their batches, whether or
+ * not a sandbox is free. One thread calls it.
+ */
+public final class LaterCallService {
+  /** Lets the last events and reader sites within {@code max_staleness} arrive. */
+  static final Duration DELIVERY_DELAY = Duration.ofSeconds(5);
+
+  /**
+   * How long after {@code max_staleness} a silent emitter's batches are waited for. A search that
+   * keeps failing is dropped after twice this time.
+   */
+  private static final long MAX_WAIT_MICROS = 600_000_000;
+
+  private static final long RETRY_INTERVAL_MICROS = 5_000_000;
+
+  /** Well below the logs' retention of 105 s. */
+  private static final long MAX_INTERVAL_MICROS = 65_000_000;
+
+  private static final int MAX_DROP_COUNT = 256;
+
+  private final StateAccess access;
+  private final CoverageTracker coverage;
+  private final Supplier<Configuration> configuration;
+
+  /** By occurrence, when a failed search may run again. */
+  private final Map<String, Long> retryMicros = new HashMap<>();
+
+  /** Looks the calls up on the collectors. */
+  public interface Searcher {
+    /**
+     * {@code complete} means that every batch up to the end of {@code maxStaleness} has arrived.
+     */
+    List<LaterCalls> searchCalls(
+        Candidate candidate, Duration maxStaleness, List<LaterCalls> known, boolean complete)
+        throws IOException;
+  }
+
+  private record DueSearch(
+      LaterCallTable.Search search, List<LaterCalls> known, boolean complete) {}
+
+  LaterCallService(
+      StateAccess access, CoverageTracker coverage, Supplier<Configuration> configuration) {
+    this.access = access;
+    this.coverage = coverage;
+    this.configuration = configuration;
+  }
+
+  /** Runs at most one search, and drops those whose candidates are gone. */
+  public void runDueSearch(Searcher searcher) throws IOException {
+    Duration maxStaleness = configuration.get().declarations().maxStaleness();
+    long nowMicros = access.callLocked(state -> EpochMicros.of(coverage.getClusterTime()));
+    retryMicros.values().removeIf(micros -> micros <= nowMicros);
+    List<StateCommand> drops = new ArrayList<>();
+    Optional<DueSearch> selected =
+        access.callLocked(state -> selectSearch(state, maxStaleness, nowMicros, drops));
+    if (!drops.isEmpty()) {
+      access.commitCommand(new StateCommand.ApplyBatch(drops));
+    }
+    if (selected.isPresent()) {
+      DueSearch due = selected.get();
+      String id = due.search.occurrenceId();
+      // A search that fails must not hold up the others.
+      retryMicros.put(id, nowMicros + RETRY_INTERVAL_MICROS);
+      Candidate candidate =
+          CompressedJson.decodeValue(access.readBlob(due.search.candidate()), Candidate.class);
+      List<LaterCalls> results =
+          searcher.searchCalls(candidate, maxStaleness, due.known, due.complete);
+      access.commitCommand(new StateCommand.SaveLaterCalls(id, results, nowMicros));
+      retryMicros.remove(id);
+    }
+  }
+
+  private Optional<DueSearch> selectSearch(
+      ControllerState state, Duration maxStaleness, long nowMicros, List<StateCommand> drops) {
+    long stalenessMicros = TimeUnit.MICROSECONDS.convert(maxStaleness.plus(DELIVERY_DELAY));
+    Arrivals arrivals = null;
+    for (LaterCallTable.Search search : state.getLaterCalls().listPending()) {
+      long deadlineMicros = search.endMicros() + stalenessMicros;
+      boolean periodic = nowMicros >= search.searchedMicros() + MAX_INTERVAL_MICROS;
+      if (drops.size() == MAX_DROP_COUNT
+          || retryMicros.containsKey(search.occurrenceId())
+          || (!periodic && nowMicros < deadlineMicros)) {
+        continue;
+      }
+      boolean expired = nowMicros > deadlineMicros + MAX_WAIT_MICROS;
+      if (!isKept(state, search) || nowMicros > deadlineMicros + 2 * MAX_WAIT_MICROS) {
+        drops.add(new StateCommand.SaveLaterCalls(search.occurrenceId(), List.of(), nowMicros));
+        continue;
+      }
+      arrivals = arrivals == null ? readArrivals(state) : arrivals;
+      long lastCallMicros = deadlineMicros - TimeUnit.MICROSECONDS.convert(DELIVERY_DELAY);
+      boolean complete =
+          expired
+              || (nowMicros >= deadlineMicros
+                  && arrivals.coversRange(search.endMicros(), lastCallMicros));
+      if (periodic || complete || search.searchedMicros() < deadlineMicros) {
+        return Optional.of(
+            new DueSearch(
+                search, state.getLaterCalls().getResults(search.occurrenceId()), complete));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Whether the candidate may still be replayed. */
+  private static boolean isKept(ControllerState state, LaterCallTable.Search search) {
+    Optional<SignatureHistory> history = state.getSignatures().findHistory(search.signatureId());
+    return Stream.of(
+            state.getJobs().listGroupJobs(search.signatureId()).stream(),
+            history.stream()
+                .flatMap(found -> found.listKeptCandidates().stream())
+                .map(KeptCandidate::job),
+            history.flatMap(found -> found.findReport(state.getReports())).stream()
+                .flatMap(report -> state.getReports().listGroup(report.getGroupId()).stream())
+                .flatMap(variant -> variant.findRecheck().stream())
+                .map(Recheck::job))
+        .flatMap(jobs -> jobs)
+        .anyMatch(job -> job.candidate().equals(search.candidate()));
+  }
+
+  private Arrivals readArrivals(ControllerState state) {
+    long sealedMicros = Long.MAX_VALUE;
+    for (RosterEntry entry : state.getRoster().listEntries()) {
+      if (entry.getState() == RosterEntry.State.LIVE) {
+        long emitterMicros =
+            coverage
+                .findProgress(state, entry.getEmitterId())
+                .map(EmitterProgress::sealedThroughMicros)
+                .orElse(0L);
+        sealedMicros =
+            Math.min(sealedMicros, Math.max(emitterMicros, entry.registration().startMicros()));
+      }
+    }
+    return new Arrivals(
+        sealedMicros,
+        coverage.listDefects(state).stream().filter(defect -> !defect.permanent()).toList());
+  }
+
+  /** Any emitter may make a later call, so each one's batches count. */
+  private record Arrivals(long sealedMicros, List<WindowDefect> outstandingBatches) {
+    boolean coversRange(long fromMicros, long throughMicros) {
+      return sealedMicros >= throughMicros
+          && outstandingBatches.stream()
+              .noneMatch(defect -> defect.overlapsRange(fromMicros, throughMicros));
+    }
+  }
+}

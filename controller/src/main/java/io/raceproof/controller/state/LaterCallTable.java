@@ -1,0 +1,109 @@
+package io.raceproof.controller.state;
+
+import io.raceproof.controller.blob.BlobId;
+import io.raceproof.protocol.cluster.LaterCalls;
+import io.raceproof.protocol.event.EventId;
+import io.raceproof.protocol.witness.Witness;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * The searches for calls that may offset a candidate's effects, by occurrence and oldest first. A
+ * replay may run long after the logs have lost those calls. Past the limits the oldest entry goes,
+ * which leaves the offset of its occurrence unknown.
+ */
+@Stored
+public final class LaterCallTable {
+  private static final int MAX_ENTRY_COUNT = 10_000;
+
+  private final Map<String, Search> pending = new LinkedHashMap<>();
+  private final Map<String, List<LaterCalls>> results = new LinkedHashMap<>();
+
+  /**
+   * A search that is not complete.
+   *
+   * @param candidate is not kept for this search
+   * @param endMicros that of the witness
+   * @param searchedMicros the time of the last search, or at first {@code endMicros}
+   */
+  public record Search(
+      String occurrenceId,
+      String signatureId,
+      BlobId candidate,
+      long endMicros,
+      long searchedMicros) {}
+
+  public Collection<Search> listPending() {
+    return Collections.unmodifiableCollection(pending.values());
+  }
+
+  /** Whether a batch that is yet to be searched may change the verdict on {@code witness}. */
+  public boolean awaitsSearch(Witness witness) {
+    return pending.containsKey(getOccurrenceId(witness))
+        && getResults(witness).stream()
+            .collect(Collectors.groupingBy(LaterCalls::routeHash))
+            .values()
+            .stream()
+            .allMatch(duplicates -> LaterCalls.findOffsettingRoute(duplicates).isEmpty());
+  }
+
+  public List<LaterCalls> getResults(Witness witness) {
+    return getResults(getOccurrenceId(witness));
+  }
+
+  public List<LaterCalls> getResults(String occurrenceId) {
+    return results.getOrDefault(occurrenceId, List.of());
+  }
+
+  void addSearch(Job job) {
+    String id = getOccurrenceId(job.witness());
+    if (!pending.containsKey(id) && !results.containsKey(id)) {
+      long endMicros = job.witness().endMicros();
+      pending.put(id, new Search(id, job.groupId(), job.candidate(), endMicros, endMicros));
+      evictOldest(pending);
+    }
+  }
+
+  void saveSearch(StateCommand.SaveLaterCalls command) {
+    Search search = pending.get(command.occurrenceId());
+    if (search == null) {
+      return;
+    }
+    if (command.results().stream().allMatch(LaterCalls::complete)) {
+      pending.remove(search.occurrenceId());
+    } else {
+      pending.put(
+          search.occurrenceId(),
+          new Search(
+              search.occurrenceId(),
+              search.signatureId(),
+              search.candidate(),
+              search.endMicros(),
+              command.searchedMicros()));
+    }
+    if (!command.results().isEmpty()) {
+      results.put(search.occurrenceId(), command.results());
+      evictOldest(results);
+    }
+  }
+
+  private static String getOccurrenceId(Witness witness) {
+    return Long.toHexString(witness.keyHash())
+        + formatEvent(witness.first())
+        + formatEvent(witness.second());
+  }
+
+  private static String formatEvent(EventId id) {
+    return " " + Long.toHexString(id.traceId()) + "/" + id.path();
+  }
+
+  private static void evictOldest(Map<String, ?> entries) {
+    if (entries.size() > MAX_ENTRY_COUNT) {
+      entries.remove(entries.keySet().iterator().next());
+    }
+  }
+}
