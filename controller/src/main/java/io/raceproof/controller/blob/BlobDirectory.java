@@ -25,6 +25,7 @@ public final class BlobDirectory implements BlobStore {
   private final Path directory;
   private final UncachedReader uncached = new UncachedReader();
   private final AtomicLong corruptFileCount = new AtomicLong();
+  private volatile long freeBytes;
 
   /** For each stored blob, the consecutive scans since its last write that found no reference. */
   private final Map<BlobId, Integer> unreferencedScanCounts = new HashMap<>();
@@ -35,6 +36,7 @@ public final class BlobDirectory implements BlobStore {
   public BlobDirectory(Path directory) throws IOException {
     this.directory = Files.createDirectories(directory);
     Directories.forcePath(directory.resolve(".."));
+    measureFreeSpace();
     try (Stream<Path> paths = Files.list(directory)) {
       for (Path path : paths.toList()) {
         Matcher name = FILE_NAME.matcher(path.getFileName().toString());
@@ -72,6 +74,7 @@ public final class BlobDirectory implements BlobStore {
       }
     }
     Directories.forcePath(directory);
+    measureFreeSpace();
     return List.copyOf(idsByTemporaryFile.values());
   }
 
@@ -92,6 +95,15 @@ public final class BlobDirectory implements BlobStore {
   /** Like {@link #readBlob}, but bypasses the page cache. */
   void verifyBlob(BlobId id) throws IOException {
     readBlob(id, /* fromDevice= */ true);
+  }
+
+  @Override
+  public long getFreeBytes() {
+    return freeBytes;
+  }
+
+  void measureFreeSpace() {
+    freeBytes = directory.toFile().getUsableSpace();
   }
 
   /** Returns how many files this process has found corrupt. */

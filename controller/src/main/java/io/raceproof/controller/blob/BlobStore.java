@@ -17,4 +17,9 @@ public interface BlobStore {
   default Set<BlobId> getLostBlobs() {
     return Set.of();
   }
+
+  /** Returns the recently measured free space of this node's disk. Does not block. */
+  default long getFreeBytes() {
+    return Long.MAX_VALUE / 2;
+  }
 }

@@ -143,6 +143,11 @@ public final class ReplicatedBlobStore implements BlobStore, AutoCloseable {
   }
 
   @Override
+  public long getFreeBytes() {
+    return local.getFreeBytes();
+  }
+
+  @Override
   public Set<BlobId> getLostBlobs() {
     return lostIds;
   }
@@ -242,6 +247,7 @@ public final class ReplicatedBlobStore implements BlobStore, AutoCloseable {
     VoterStatus status = group.getStatus();
     Set<BlobId> referenced = group.listReferences();
     progress.countScan();
+    local.measureFreeSpace();
     try {
       repair.scrubBlobs(referenced);
       BlobRepair.Result result = repair.repairBlobs(referenced, omitSelf(status.voters()));

@@ -7,6 +7,7 @@ import io.raceproof.controller.state.Priority;
 import io.raceproof.controller.state.SignatureHistory;
 import io.raceproof.controller.state.SignatureTable;
 import io.raceproof.controller.state.StateCommand;
+import io.raceproof.controller.state.WitnessClass;
 import io.raceproof.protocol.cluster.CandidateSink;
 import io.raceproof.protocol.cluster.OfferDecision;
 import io.raceproof.protocol.cluster.PackedCandidate;
@@ -31,6 +32,7 @@ import java.util.function.Predicate;
 /** Receives the collectors' offers and candidates. {@link OfferPolicy} decides on the offers. */
 final class AdmissionService implements CandidateSink {
   private static final int MAX_OCCURRENCES_PER_COMMAND = 20_000;
+  private static final int MAX_CLASSES_PER_COMMAND = 5000;
 
   /** Bounds the time for which a heartbeat waits for the state's lock. */
   private static final int MAX_OFFERS_PER_LOCK = 32;
@@ -99,7 +101,8 @@ final class AdmissionService implements CandidateSink {
               unsavedOccurrences.merge(offer.witness().signature(), count, Long::sum);
             }
           }
-          QueueCapacity capacity = QueueCapacity.measureQueue(state, slotCount);
+          QueueCapacity capacity =
+              QueueCapacity.measureQueue(state, slotCount, access.getFreeBlobBytes());
           return offers.stream()
               .map(
                   offer ->
@@ -179,7 +182,8 @@ final class AdmissionService implements CandidateSink {
     Witness witness = candidate.witness();
     Priority priority =
         witness.anomaly() == Anomaly.NONE ? Priority.NEW_CLASS : Priority.NEW_ANOMALY;
-    QueueCapacity capacity = QueueCapacity.measureQueue(state, nodes.countSlots());
+    QueueCapacity capacity =
+        QueueCapacity.measureQueue(state, nodes.countSlots(), access.getFreeBlobBytes());
     return !capacity.isOverflowFull()
         || (!Job.isExpiring(witness, access.getTime())
             && !candidate.conflict().hints().likelyHarmless()
@@ -211,6 +215,32 @@ final class AdmissionService implements CandidateSink {
           reservations.removeExpired(access.getTime());
           untested.shedExpired(state.getMembership().getMap(), access.getTime());
         });
+  }
+
+  /** Marks the newly deferred classes in the state, so that their signatures are not refuted. */
+  void saveUntestedClasses() throws IOException {
+    List<ClassKey> keys = access.callLocked(state -> untested.takeUnsavedClasses());
+    List<StateCommand.UntestedClass> marks = new ArrayList<>();
+    access.forEachLocked(
+        keys,
+        (state, key) -> {
+          String id = SignatureTable.getId(key.signature());
+          WitnessClass witnessClass = new WitnessClass(key.classId(), key.anomaly());
+          if (state.hasFormat(5)
+              && state.getSignatures().lacksUntestedMark(id, witnessClass, state.getJobs())) {
+            marks.add(new StateCommand.UntestedClass(id, witnessClass));
+          }
+        });
+    try {
+      for (int start = 0; start < marks.size(); start += MAX_CLASSES_PER_COMMAND) {
+        access.commitInBatch(
+            new StateCommand.MarkUntested(
+                marks.subList(start, Math.min(marks.size(), start + MAX_CLASSES_PER_COMMAND))));
+      }
+    } catch (IOException e) {
+      access.runLocked(state -> untested.restoreUnsavedClasses(keys));
+      throw e;
+    }
   }
 
   /** A count is dropped if its commit fails, so counts can be low but are never added twice. */

@@ -27,6 +27,9 @@ final class JobSelector {
   /** While other jobs wait, one lease in this many goes to sites that have a report. */
   static final int LEASES_PER_REPORTED_JOB = 64;
 
+  /** While other jobs but no new anomalies wait, one lease in this many goes to a resample. */
+  static final int LEASES_PER_RESAMPLE = 20;
+
   /** One lease in this many goes to the oldest job, once it has waited {@link #OVERDUE_WAIT}. */
   static final int LEASES_PER_OVERDUE_JOB = 16;
 
@@ -64,6 +67,7 @@ final class JobSelector {
   private final JobIndex index;
   private final AnomalyPreemption preemption;
   private int leasesSinceReportedJob;
+  private int leasesSinceResample;
   private int leasesSinceOverdueJob;
 
   JobSelector(UntestedClasses untested, SlotUsage usage, LeaseTable leases, long lastJobId) {
@@ -108,6 +112,10 @@ final class JobSelector {
         selected.tier() == JobTier.REPORTED || index.countJobs(JobTier.REPORTED) == 0
             ? 0
             : leasesSinceReportedJob + 1;
+    leasesSinceResample =
+        selected.tier() == JobTier.RESAMPLE || index.countJobs(JobTier.RESAMPLE) == 0
+            ? 0
+            : leasesSinceResample + 1;
     return Optional.of(selected.job());
   }
 
@@ -232,6 +240,11 @@ final class JobSelector {
       return JobTier.REPORTED;
     }
     JobTier first = tiers.iterator().next();
+    if (first != JobTier.NEW_ANOMALY
+        && tiers.contains(JobTier.RESAMPLE)
+        && leasesSinceResample >= LEASES_PER_RESAMPLE - 1) {
+      return JobTier.RESAMPLE;
+    }
     if (first == JobTier.LIKELY_HARMLESS && tiers.contains(JobTier.SLOW)) {
       return JobTier.SLOW;
     }

@@ -113,6 +113,7 @@ public final class LeaderServices {
     if (!now.isBefore(nextReviewAt)) {
       nextReviewAt = now.plus(REVIEW_INTERVAL);
       admission.expireOffers();
+      admission.saveUntestedClasses();
       lostBlobs.reviewBlobs();
       reviewer.enqueueReruns();
       retries.enqueueRetries();

@@ -217,6 +217,13 @@ final class OfferPolicy {
     if (admitted && reservations.tryReserve(offer, quota, now)) {
       return ACCEPTED;
     }
+    if (priority == Priority.RESAMPLE
+        && !classHistory.isUntested()
+        && !reported
+        && capacity.canAdmitResample()
+        && reservations.tryReserve(offer, Quota.RESAMPLE, now)) {
+      return ACCEPTED;
+    }
     OfferDecision decision =
         quota == Quota.RECENT_ANOMALY
             ? new OfferDecision(false, DEFERRED_MILLIS)

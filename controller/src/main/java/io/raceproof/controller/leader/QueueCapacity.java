@@ -18,7 +18,12 @@ import io.raceproof.protocol.witness.Witness;
  * @param totalCount the same for all jobs
  */
 record QueueCapacity(
-    int usedCount, int suspectCount, int totalCount, int repeatedAnomalyCount, int slotCount) {
+    int usedCount,
+    int suspectCount,
+    int totalCount,
+    int repeatedAnomalyCount,
+    int resampleCount,
+    int slotCount) {
   private static final int MIN_JOB_LIMIT = 4096;
 
   /** Bounds the state. A job and its signature take at least 2 KiB of heap. */
@@ -32,17 +37,32 @@ record QueueCapacity(
   /** Bounds the candidates outside the overflow at 512 MiB for the smallest limit. */
   private static final int BYTES_PER_JOB = 128 << 10;
 
-  static QueueCapacity measureQueue(ControllerState state, int slotCount) {
+  /** Stays free for the Raft log, and for a collector's log on the same disk. */
+  private static final long RESERVED_DISK_BYTES = 256 << 20;
+
+  /** Lets the queue work on a disk that others have nearly filled. */
+  private static final long MIN_QUEUE_BYTES = 32 << 20;
+
+  private static final int RESAMPLES_PER_SLOT = 4;
+
+  /** On a small disk each byte weighs more, so that the queue takes at most half of the space. */
+  static QueueCapacity measureQueue(ControllerState state, int slotCount, long freeBytes) {
     JobTotals totals = state.getJobs().getTotals();
+    long maxBytes =
+        Math.max(MIN_QUEUE_BYTES, (totals.byteCount() + freeBytes - RESERVED_DISK_BYTES) / 2);
+    long bytesPerJob = Math.min(BYTES_PER_JOB, maxBytes / computeTotalLimit(slotCount));
     return new QueueCapacity(
         weighJobs(
             totals.jobCount() - totals.overflowCount(),
-            totals.byteCount() - totals.overflowByteCount()),
+            totals.byteCount() - totals.overflowByteCount(),
+            bytesPerJob),
         weighJobs(
             totals.jobCount() - totals.overflowCount() - totals.harmlessCount(),
-            totals.byteCount() - totals.overflowByteCount() - totals.harmlessByteCount()),
-        weighJobs(totals.jobCount(), totals.byteCount()),
+            totals.byteCount() - totals.overflowByteCount() - totals.harmlessByteCount(),
+            bytesPerJob),
+        weighJobs(totals.jobCount(), totals.byteCount(), bytesPerJob),
         totals.repeatedAnomalyCount(),
+        totals.resampleCount(),
         slotCount);
   }
 
@@ -51,12 +71,17 @@ record QueueCapacity(
     return Math.max(MIN_JOB_LIMIT, Math.min(MAX_JOB_LIMIT, JOBS_PER_SLOT * slotCount));
   }
 
-  private static int weighJobs(int jobCount, long byteCount) {
-    return Math.max(jobCount, (int) (byteCount / BYTES_PER_JOB));
+  private static int weighJobs(int jobCount, long byteCount, long bytesPerJob) {
+    return Math.max(jobCount, (int) (byteCount / bytesPerJob));
   }
 
   boolean canAdmitSpare() {
     return totalCount < computeJobLimit(slotCount);
+  }
+
+  /** Resamples correct wrong refutations, so a few may wait beside any backlog. */
+  boolean canAdmitResample() {
+    return resampleCount < RESAMPLES_PER_SLOT * slotCount && !isOverflowFull();
   }
 
   /** Classes that resemble a representative stop early, which saves their assembly. */
@@ -69,7 +94,7 @@ record QueueCapacity(
   }
 
   boolean isOverflowFull() {
-    return totalCount >= computeTotalLimit();
+    return totalCount >= computeTotalLimit(slotCount);
   }
 
   /**
@@ -79,8 +104,9 @@ record QueueCapacity(
   boolean canBypassBacklogs(Backlogs backlogs, Witness witness) {
     int extensionCount = Math.min(MIN_JOB_LIMIT, backlogs.getWitnessCount());
     return backlogs.containsWitness(witness)
-        ? backlogs.hasRareSites(witness) && totalCount < computeTotalLimit() + extensionCount / 2
-        : totalCount < computeTotalLimit() + extensionCount;
+        ? backlogs.hasRareSites(witness)
+            && totalCount < computeTotalLimit(slotCount) + extensionCount / 2
+        : totalCount < computeTotalLimit(slotCount) + extensionCount;
   }
 
   /** {@code recent} is whether the job's class appeared recently. */
@@ -91,12 +117,12 @@ record QueueCapacity(
           case NEW_ANOMALY -> (recent ? 8 : 7) * eighth;
           case NEW_CLASS, RERUN -> (recent ? 6 : 5) * eighth;
           case REPEATED_ANOMALY -> repeatedAnomalyCount < eighth ? 7 * eighth : 0;
-          case RESAMPLE -> Math.min(4 * slotCount, 4 * eighth);
+          case RESAMPLE -> Math.min(RESAMPLES_PER_SLOT * slotCount, 4 * eighth);
         };
     return (priority.isUntested() ? suspectCount : usedCount) + reservationCount < limit;
   }
 
-  private int computeTotalLimit() {
+  private static int computeTotalLimit(int slotCount) {
     return Math.min(2 * MAX_JOB_LIMIT, MAX_OVERFLOW_FACTOR * computeJobLimit(slotCount));
   }
 }

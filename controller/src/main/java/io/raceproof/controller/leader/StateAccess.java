@@ -146,6 +146,10 @@ final class StateAccess {
     return blobs.storeBlob(content);
   }
 
+  long getFreeBlobBytes() {
+    return blobs.getFreeBytes();
+  }
+
   byte[] readBlob(BlobId id) throws IOException {
     requireUnlocked();
     return blobs.readBlob(id);

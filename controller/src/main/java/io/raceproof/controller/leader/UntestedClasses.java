@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,6 +29,9 @@ final class UntestedClasses {
   /** The keys of {@link #retryTimes} whose witnesses no collector has to keep. */
   private final Set<ClassKey> droppedClasses = new HashSet<>();
 
+  /** The classes that were deferred since the last {@link #takeUnsavedClasses}. */
+  private final Set<ClassKey> unsavedClasses = new LinkedHashSet<>();
+
   private final Map<Long, OfferBacklog> backlogsByIncarnation = new HashMap<>();
   private long shedCount;
 
@@ -43,6 +47,7 @@ final class UntestedClasses {
 
   void markDeferred(Witness witness, Instant retryAt) {
     retryTimes.put(ClassKey.of(witness), retryAt);
+    unsavedClasses.add(ClassKey.of(witness));
   }
 
   /** Records that no collector has to keep {@code witness}. Its class may still recur. */
@@ -62,6 +67,17 @@ final class UntestedClasses {
   void clearDeferred(Witness witness) {
     droppedClasses.remove(ClassKey.of(witness));
     retryTimes.remove(ClassKey.of(witness));
+    unsavedClasses.remove(ClassKey.of(witness));
+  }
+
+  List<ClassKey> takeUnsavedClasses() {
+    List<ClassKey> classes = List.copyOf(unsavedClasses);
+    unsavedClasses.clear();
+    return classes;
+  }
+
+  void restoreUnsavedClasses(List<ClassKey> classes) {
+    unsavedClasses.addAll(classes);
   }
 
   /**

@@ -97,6 +97,11 @@ public record ClassHistory(
     return new ClassHistory(witnessClass, replayCount + 1, atMillis, 0, 0, undecided);
   }
 
+  ClassHistory markInconclusive() {
+    return new ClassHistory(
+        witnessClass, replayCount, lastReplayMillis, orderedCount, lastOrderedMillis, true);
+  }
+
   private Backoff getBackoff() {
     return witnessClass.isAnomalous() ? ANOMALOUS : ORDINARY;
   }

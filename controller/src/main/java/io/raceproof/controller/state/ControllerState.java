@@ -251,6 +251,8 @@ public final class ControllerState implements ReplicatedState {
       add.occurrences().forEach(replays::addOccurrences);
     } else if (command instanceof StateCommand.MarkIncomplete mark) {
       replays.markIncomplete(mark);
+    } else if (command instanceof StateCommand.MarkUntested mark) {
+      mark.classes().forEach(untested -> getSignatures().markUntested(untested, getJobs()));
     } else if (command instanceof StateCommand.EnqueueCandidate enqueue) {
       replays.enqueueCandidate(enqueue);
     } else if (command instanceof StateCommand.EnqueueReruns enqueue) {

@@ -6,6 +6,7 @@ package io.raceproof.controller.state;
  * @param byteCount the size of the candidates that only jobs refer to
  * @param overflowCount the jobs for which {@link Job#isInOverflow} holds
  * @param harmlessCount the likely harmless jobs outside the overflow
+ * @param resampleCount the jobs that repeat a class with a verdict
  */
 public record JobTotals(
     int jobCount,
@@ -15,8 +16,9 @@ public record JobTotals(
     int harmlessCount,
     long harmlessByteCount,
     int repeatedAnomalyCount,
-    int rerunCount) {
-  static final JobTotals EMPTY = new JobTotals(0, 0, 0, 0, 0, 0, 0, 0);
+    int rerunCount,
+    int resampleCount) {
+  static final JobTotals EMPTY = new JobTotals(0, 0, 0, 0, 0, 0, 0, 0, 0);
 
   /** {@code sign} is 1 to add {@code job} and -1 to remove it. */
   JobTotals withJob(Job job, int sign) {
@@ -31,6 +33,7 @@ public record JobTotals(
         harmlessCount + (harmless ? sign : 0),
         harmlessByteCount + (harmless ? bytes : 0),
         repeatedAnomalyCount + (job.priority() == Priority.REPEATED_ANOMALY ? sign : 0),
-        rerunCount + (job.priority() == Priority.RERUN ? sign : 0));
+        rerunCount + (job.priority() == Priority.RERUN ? sign : 0),
+        resampleCount + (job.priority() == Priority.RESAMPLE && !job.untested() ? sign : 0));
   }
 }

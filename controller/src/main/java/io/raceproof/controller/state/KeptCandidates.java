@@ -31,7 +31,8 @@ final class KeptCandidates {
     return candidates.stream().mapToLong(kept -> kept.job().candidate().byteCount()).sum();
   }
 
-  void addCandidate(KeptCandidate added, boolean prefersUndecided) {
+  /** Returns the candidates for which there is no room. */
+  List<KeptCandidate> addCandidate(KeptCandidate added, boolean prefersUndecided) {
     boolean retried = containsWitness(added.job().witness());
     candidates.removeIf(
         kept ->
@@ -42,7 +43,11 @@ final class KeptCandidates {
         Comparator.comparing((KeptCandidate kept) -> kept.state() != FindingState.CONFIRMED)
             .thenComparing(kept -> prefersUndecided && kept.state() != FindingState.INCONCLUSIVE)
             .thenComparing(kept -> kept.job().witness().anomaly()));
-    candidates.subList(Math.min(MAX_COUNT, candidates.size()), candidates.size()).clear();
+    List<KeptCandidate> excess =
+        candidates.subList(Math.min(MAX_COUNT, candidates.size()), candidates.size());
+    List<KeptCandidate> displaced = List.copyOf(excess);
+    excess.clear();
+    return displaced;
   }
 
   /** A refutation holds for its own witness, so it leaves the other anomalies of its class. */

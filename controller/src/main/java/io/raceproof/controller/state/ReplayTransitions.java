@@ -27,6 +27,7 @@ final class ReplayTransitions {
   private final @Nullable LaterCallTable laterCalls;
   private final boolean upgraded;
   private final boolean hasFormat4;
+  private final boolean hasFormat5;
 
   ReplayTransitions(ControllerState state) {
     signatures = state.getSignatures();
@@ -36,6 +37,7 @@ final class ReplayTransitions {
     laterCalls = state.hasFormat(5) ? state.getLaterCalls() : null;
     upgraded = state.hasFormat(3);
     hasFormat4 = state.hasFormat(4);
+    hasFormat5 = state.hasFormat(5);
   }
 
   void addOccurrences(StateCommand.Occurrences occurrences) {
@@ -200,7 +202,7 @@ final class ReplayTransitions {
     }
     boolean retry = signatures.isRetry(job);
     boolean firstReplay = history.getClassHistory(job.witness()).isUntested();
-    signatures.recordVerdict(history, job, command, upgraded);
+    signatures.recordVerdict(history, job, command, upgraded, hasFormat5);
     if (upgraded
         && firstReplay
         && (command.verdict() instanceof Verdict.Refuted

@@ -1,6 +1,7 @@
 package io.raceproof.controller.state;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.raceproof.protocol.cluster.ReplayInputs;
 import io.raceproof.protocol.event.Site;
@@ -45,8 +46,7 @@ public final class SignatureHistory {
   private final KeptCandidates kept = new KeptCandidates();
 
   /**
-   * Only version 1 wrote this and {@link ClassHistory#inconclusive}, for verdicts whose candidates
-   * it did not keep.
+   * This and {@link ClassHistory#inconclusive} stand for verdicts whose candidates are not kept.
    */
   private String inconclusiveReason = "";
 
@@ -54,6 +54,11 @@ public final class SignatureHistory {
   private StateCommand.@Nullable MarkIncomplete incomplete;
 
   private final IncompleteClasses incompleteClasses = new IncompleteClasses();
+
+  /** Null instead of empty, and so before format 5. */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  private @Nullable UntestedMarks untested;
+
   private @Nullable String reportId;
 
   /** The contested keys of inconclusive replays. */
@@ -229,7 +234,7 @@ public final class SignatureHistory {
         || classes.stream().anyMatch(ClassHistory::inconclusive)) {
       return FindingState.INCONCLUSIVE;
     }
-    if (!listIncompleteMarks().isEmpty() || hasOverflowClass()) {
+    if (!listIncompleteMarks().isEmpty() || hasOverflowClass() || untested != null) {
       return FindingState.INCOMPLETE;
     }
     return kept.findFirst(FindingState.BENIGN).isPresent()
@@ -249,7 +254,12 @@ public final class SignatureHistory {
     String reason =
         switch (state) {
           case PENDING -> "waiting for a replay";
-          case INCOMPLETE -> mark.map(StateCommand.MarkIncomplete::reason).orElse(OVERFLOW_REASON);
+          case INCOMPLETE ->
+              mark.map(StateCommand.MarkIncomplete::reason)
+                  .orElse(
+                      untested == null || hasOverflowClass()
+                          ? OVERFLOW_REASON
+                          : untested.describeClasses());
           case INCONCLUSIVE, BENIGN ->
               kept.findFirst(state).map(KeptCandidate::reason).orElse(inconclusiveReason);
           default -> refutedReason;
@@ -287,6 +297,7 @@ public final class SignatureHistory {
     return reportId == null
         && !classes.isEmpty()
         && incompleteClasses.listMarks().isEmpty()
+        && untested == null
         && kept.findFirst(FindingState.INCONCLUSIVE).isEmpty()
         && classes.stream().noneMatch(ClassHistory::inconclusive);
   }
@@ -316,6 +327,37 @@ public final class SignatureHistory {
     }
   }
 
+  @Nullable UntestedMarks getUntestedMarks() {
+    return untested;
+  }
+
+  void setUntestedMarks(@Nullable UntestedMarks marks) {
+    untested = marks;
+  }
+
+  boolean hasVerdict(WitnessClass witnessClass) {
+    return findClass(witnessClass).filter(history -> !history.isUntested()).isPresent();
+  }
+
+  private void clearUntested(Job job) {
+    if (untested != null) {
+      untested.removeClass(WitnessClass.of(job.witness()));
+      untested = untested.isEmpty() ? null : untested;
+    }
+  }
+
+  /** Keeps the verdict on a candidate that others have displaced, until its class is replayed. */
+  private void recordDisplaced(KeptCandidate displaced) {
+    if (displaced.state() == FindingState.INCONCLUSIVE) {
+      inconclusiveReason = displaced.reason();
+      classes.replaceAll(
+          history ->
+              history.witnessClass().equals(displaced.job().witnessClass())
+                  ? history.markInconclusive()
+                  : history);
+    }
+  }
+
   /** Records that {@code witness} is complete, which in version 2 clears its whole class. */
   void clearIncomplete(Witness witness) {
     incompleteClasses.removeOccurrence(witness);
@@ -332,6 +374,7 @@ public final class SignatureHistory {
     classes.remove(history);
     classes.add(history.withReplay(command.at().toEpochMilli(), /* undecided= */ false));
     incompleteClasses.removeTestedClass(job.witness());
+    clearUntested(job);
     kept.retainProof(command.proof().isRevisable() ? shownWitness : null);
     if (command.inputs() != null && command.proof().isRevisable()) {
       kept.addCandidate(
@@ -363,7 +406,8 @@ public final class SignatureHistory {
         /* prefersUndecided= */ false);
   }
 
-  void recordVerdict(Job job, StateCommand.CompleteJob command, boolean upgraded) {
+  void recordVerdict(
+      Job job, StateCommand.CompleteJob command, boolean upgraded, boolean hasFormat5) {
     Verdict verdict = command.verdict();
     ReplayInputs inputs = command.inputs();
     ClassHistory history = getClassHistory(job.witness());
@@ -377,6 +421,7 @@ public final class SignatureHistory {
     if (!getClassHistory(job.witness()).isUntested()) {
       incompleteClasses.removeTestedClass(job.witness());
     }
+    clearUntested(job);
     if (verdict instanceof Verdict.Ordered) {
       kept.removeWitness(job.witness());
     } else if (verdict instanceof Verdict.Refuted) {
@@ -384,16 +429,22 @@ public final class SignatureHistory {
     } else if (inputs == null) {
       inconclusiveReason = verdict.describeReason();
     } else {
-      kept.addCandidate(
-          new KeptCandidate(
-              job,
-              verdict instanceof Verdict.Benign ? FindingState.BENIGN : FindingState.INCONCLUSIVE,
-              verdict.describeReason(),
-              verdict instanceof Verdict.Inconclusive undecided ? undecided.remedy() : "",
-              command.buildFingerprints(),
-              inputs,
-              KeptCandidate.Stage.FIRST_VERDICT),
-          /* prefersUndecided= */ upgraded);
+      List<KeptCandidate> displaced =
+          kept.addCandidate(
+              new KeptCandidate(
+                  job,
+                  verdict instanceof Verdict.Benign
+                      ? FindingState.BENIGN
+                      : FindingState.INCONCLUSIVE,
+                  verdict.describeReason(),
+                  verdict instanceof Verdict.Inconclusive undecided ? undecided.remedy() : "",
+                  command.buildFingerprints(),
+                  inputs,
+                  KeptCandidate.Stage.FIRST_VERDICT),
+              /* prefersUndecided= */ upgraded);
+      if (hasFormat5) {
+        displaced.forEach(this::recordDisplaced);
+      }
     }
     if (kept.findFirst(FindingState.INCONCLUSIVE).isEmpty()) {
       undecidedKeys.clear();

@@ -1,5 +1,6 @@
 package io.raceproof.controller.state;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.ConflictHints;
@@ -14,6 +15,7 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -29,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class SignatureTable {
   static final int MAX_SIGNATURES = 50_000;
   private static final int MAX_TOTAL_CLASSES = 400_000;
+  private static final int MAX_EARLY_MARKS = 100_000;
   private static final long MAX_KEPT_BYTES = 1L << 30;
 
   /** The share of each limit that undecided signatures may fill, so that verdicts have room too. */
@@ -41,6 +44,13 @@ public final class SignatureTable {
 
   /** For each lineage, the signature that was last refuted. */
   private final SortedMap<Long, String> refutedLineages = new TreeMap<>();
+
+  /** By id, oldest first, the marks of the signatures that have had no candidate yet. */
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  private final Map<String, UntestedMarks> earlyMarks = new LinkedHashMap<>();
+
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  private int earlyMarkCount;
 
   private int totalClassCount;
   private long keptBytes;
@@ -97,6 +107,7 @@ public final class SignatureTable {
           new SignatureHistory(
               new SignatureHistory.Identity(
                   id, conflict, EpochMicros.toInstant(witness.endMicros()), inherited));
+      history.setUntestedMarks(takeEarlyMarks(id));
     }
     histories.put(id, history);
     return history;
@@ -107,6 +118,44 @@ public final class SignatureTable {
     histories.put(history.getId(), history);
     totalClassCount += history.countTestedClasses();
     keptBytes += history.getKeptCandidates().countBytes();
+  }
+
+  /**
+   * Whether nothing but a mark would keep the signature {@code id} from being refuted too early.
+   */
+  public boolean lacksUntestedMark(String id, WitnessClass witnessClass, JobTable jobs) {
+    SignatureHistory history = histories.get(id);
+    UntestedMarks marks = history == null ? earlyMarks.get(id) : history.getUntestedMarks();
+    return (marks == null || !marks.containsClass(witnessClass))
+        && (history == null || !history.hasVerdict(witnessClass))
+        && jobs.countClassJobs(id, witnessClass) == 0;
+  }
+
+  void markUntested(StateCommand.UntestedClass mark, JobTable jobs) {
+    String id = mark.signatureId();
+    if (!lacksUntestedMark(id, mark.witnessClass(), jobs)) {
+      return;
+    }
+    SignatureHistory history = histories.get(id);
+    UntestedMarks marks =
+        Objects.requireNonNullElseGet(
+            history == null ? takeEarlyMarks(id) : history.getUntestedMarks(), UntestedMarks::new);
+    marks.addClass(mark.witnessClass());
+    if (history != null) {
+      history.setUntestedMarks(marks);
+      return;
+    }
+    earlyMarks.put(id, marks);
+    earlyMarkCount += marks.countClasses();
+    while (earlyMarkCount > MAX_EARLY_MARKS) {
+      takeEarlyMarks(earlyMarks.keySet().iterator().next());
+    }
+  }
+
+  private @Nullable UntestedMarks takeEarlyMarks(String id) {
+    UntestedMarks marks = earlyMarks.remove(id);
+    earlyMarkCount -= marks == null ? 0 : marks.countClasses();
+    return marks;
   }
 
   void updateHistory(SignatureHistory history, Runnable update) {
@@ -125,8 +174,12 @@ public final class SignatureTable {
   }
 
   void recordVerdict(
-      SignatureHistory history, Job job, StateCommand.CompleteJob command, boolean upgraded) {
-    updateHistory(history, () -> history.recordVerdict(job, command, upgraded));
+      SignatureHistory history,
+      Job job,
+      StateCommand.CompleteJob command,
+      boolean upgraded,
+      boolean hasFormat5) {
+    updateHistory(history, () -> history.recordVerdict(job, command, upgraded, hasFormat5));
     long lineageId = history.getIdentity().conflict().lineageId();
     if ((command.verdict() instanceof Verdict.Refuted
             || command.verdict() instanceof Verdict.Benign)

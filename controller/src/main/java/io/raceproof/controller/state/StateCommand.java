@@ -44,6 +44,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = StateCommand.SaveCoverage.class, name = "save_coverage"),
   @JsonSubTypes.Type(value = StateCommand.AddOccurrences.class, name = "add_occurrences"),
   @JsonSubTypes.Type(value = StateCommand.MarkIncomplete.class, name = "mark_incomplete"),
+  @JsonSubTypes.Type(value = StateCommand.MarkUntested.class, name = "mark_untested"),
   @JsonSubTypes.Type(value = StateCommand.EnqueueCandidate.class, name = "enqueue_candidate"),
   @JsonSubTypes.Type(value = StateCommand.EnqueueReruns.class, name = "enqueue_reruns"),
   @JsonSubTypes.Type(value = StateCommand.EnqueueRetries.class, name = "enqueue_retries"),
@@ -113,6 +114,11 @@ public sealed interface StateCommand {
 
   record MarkIncomplete(Witness witness, ConflictSummary conflict, String reason, Instant at)
       implements StateCommand {}
+
+  /** Records deferred classes, until whose verdicts no signature is refuted. Version 4 lacks it. */
+  record MarkUntested(List<UntestedClass> classes) implements StateCommand {}
+
+  record UntestedClass(String signatureId, WitnessClass witnessClass) {}
 
   /** {@code samplesReports} is false only in log entries of releases that did not. */
   record EnqueueCandidate(

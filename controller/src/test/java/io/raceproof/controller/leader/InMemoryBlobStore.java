@@ -12,12 +12,14 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** Blobs without a disk or peers. */
 final class InMemoryBlobStore implements BlobStore {
+  long freeBytes = 1L << 40;
   private final Map<BlobId, byte[]> contents = new ConcurrentHashMap<>();
   private final Set<BlobId> lostIds = new HashSet<>();
 
   @Override
   public BlobId storeBlob(byte[] content) {
     BlobId id = BlobId.of(content);
+    freeBytes -= content.length;
     contents.put(id, content);
     return id;
   }
@@ -26,6 +28,11 @@ final class InMemoryBlobStore implements BlobStore {
   public byte[] readBlob(BlobId id) throws IOException {
     return Optional.ofNullable(contents.get(id))
         .orElseThrow(() -> new NoSuchFileException(id.sha256()));
+  }
+
+  @Override
+  public long getFreeBytes() {
+    return freeBytes;
   }
 
   @Override

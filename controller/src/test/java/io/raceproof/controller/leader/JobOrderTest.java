@@ -298,7 +298,8 @@ class JobOrderTest {
     }
 
     assertThat(leader.state.getJobs().listJobs()).isEmpty();
-    assertThat(leader.state.getJobs().getTotals()).isEqualTo(new JobTotals(0, 0, 0, 0, 0, 0, 0, 0));
+    assertThat(leader.state.getJobs().getTotals())
+        .isEqualTo(new JobTotals(0, 0, 0, 0, 0, 0, 0, 0, 0));
   }
 
   private void submitJob(Witness witness, String service, ConflictHints hints) throws IOException {
