@@ -5,24 +5,20 @@ import io.raceproof.analysis.window.WindowView;
 import io.raceproof.collector.lookup.Lookups;
 import io.raceproof.collector.peer.LookupKey;
 import io.raceproof.collector.platform.Platform;
-import io.raceproof.collector.platform.Worker;
 import io.raceproof.protocol.cluster.CoverageGap;
-import io.raceproof.protocol.cluster.PackedCandidate;
+import io.raceproof.protocol.cluster.OfferDecision;
 import io.raceproof.protocol.cluster.WitnessOffer;
-import io.raceproof.protocol.io.Timeline;
 import io.raceproof.protocol.status.ServiceCoverage;
 import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.MissingEvidence;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -50,8 +46,14 @@ final class CandidateAssembler {
   private static final long SAMPLED_RETRY_MICROS = 1_000_000;
   private static final long MAX_RETRY_MICROS = 2_000_000;
 
-  /** A submission mostly waits for the controllers' disks. */
-  private static final int SUBMITTER_COUNT = 4;
+  /** Up to this many jobs that wait for windows or events take no room from the others. */
+  private static final int MAX_WAITING_COUNT = 2048;
+
+  /** A job retains the log for this long in any case. */
+  private static final long MIN_PIN_MICROS = 30_000_000;
+
+  private static final long MAX_PIN_MICROS =
+      TimeUnit.MICROSECONDS.convert(OfferDecision.MAX_DEFERRAL);
 
   /**
    * How much earlier a job must be due to precede one of the previous {@link PatternTurns turn}.
@@ -61,17 +63,10 @@ final class CandidateAssembler {
   /** The same for an expedited job whose class is never sampled. */
   private static final long UNSAMPLED_LEAD_MICROS = 30_000_000;
 
-  private static final Comparator<Job> URGENT_FIRST =
-      Comparator.comparingLong(
-          job ->
-              job.nextLookupMicros
-                  + job.turn * TURN_MICROS
-                  - (job.expedited && !job.isSampled() ? UNSAMPLED_LEAD_MICROS : 0));
+  private static final Comparator<Job> URGENT_FIRST = Comparator.comparingLong(Job::getRank);
 
   /** Equal cache fills show the anomaly of a lost update, but their classes are sampled. */
   private record LookupPool(Anomaly anomaly, boolean sampled) {}
-
-  private record Submission(Job job, Candidate candidate) {}
 
   private static final class Job {
     CandidateAssembly assembly;
@@ -86,6 +81,12 @@ final class CandidateAssembler {
     /** Whether its last round of lookups has found that events may still arrive. */
     boolean awaitsEvents;
 
+    /** Whether its windows were open at the last check, and when they are checked again. */
+    boolean awaitsWindows;
+
+    long nextCheckMicros;
+    boolean pinsLog = true;
+
     /** Whether its running lookup is one of the {@link #EXPEDITED_LOOKUP_COUNT}. */
     boolean usesExpeditedLookup;
 
@@ -98,6 +99,16 @@ final class CandidateAssembler {
       this.earliestMicros = assembly.getEarliestMicros();
     }
 
+    long getRank() {
+      return nextLookupMicros
+          + turn * TURN_MICROS
+          - (expedited && !isSampled() ? UNSAMPLED_LEAD_MICROS : 0);
+    }
+
+    boolean isWaiting() {
+      return awaitsEvents || awaitsWindows;
+    }
+
     boolean isSampled() {
       return assembly.getOffer().witness().sampleGroups() != null;
     }
@@ -108,9 +119,7 @@ final class CandidateAssembler {
   }
 
   private final Platform platform;
-  private final List<Worker> idleSubmitters = new ArrayList<>();
-  private final Queue<Submission> submissions =
-      new PriorityQueue<>(Comparator.comparing(Submission::job, URGENT_FIRST));
+  private final CandidateSubmitter submitter;
   private final Lookups lookups;
   private final Supplier<WindowView> views;
   private final BiConsumer<WitnessOffer, List<MissingEvidence>> onIncomplete;
@@ -126,9 +135,7 @@ final class CandidateAssembler {
       Consumer<CoverageGap> onGap) {
     this.onGap = onGap;
     this.platform = platform;
-    for (int index = 0; index < SUBMITTER_COUNT; index++) {
-      idleSubmitters.add(platform.createWorker("submit"));
-    }
+    submitter = new CandidateSubmitter(platform);
     this.lookups = lookups;
     this.views = views;
     this.onIncomplete = onIncomplete;
@@ -143,13 +150,38 @@ final class CandidateAssembler {
     jobs.add(new Job(assembly, turn, true, platform.scheduler().getMonotonicMicros()));
   }
 
-  /** Returns the offers whose jobs wait for lookups or submissions, and not for further events. */
+  /**
+   * Returns the offers whose jobs wait for lookups or submissions, and not for windows or events.
+   */
   Stream<WitnessOffer> streamBackloggedOffers() {
-    return jobs.stream().filter(job -> !job.awaitsEvents).map(job -> job.assembly.getOffer());
+    return jobs.stream().filter(job -> !job.isWaiting()).map(job -> job.assembly.getOffer());
   }
 
+  /** Returns the number of jobs that count against the limit on assemblies. */
   int getJobCount() {
-    return jobs.size();
+    long waitingCount = jobs.stream().filter(Job::isWaiting).count();
+    return jobs.size() - (int) Math.min(MAX_WAITING_COUNT, waitingCount);
+  }
+
+  /**
+   * Lets old jobs retain the log no longer. One that has its traces is still submitted, and any
+   * other becomes incomplete if they are deleted. An outage of the controllers ends no pin.
+   */
+  void expirePins(boolean logHalfFull) {
+    if (logHalfFull || !submitter.isFailing()) {
+      long cutoffMicros =
+          platform.scheduler().getMonotonicMicros()
+              - (logHalfFull ? MIN_PIN_MICROS : MAX_PIN_MICROS);
+      jobs.forEach(job -> job.pinsLog &= job.acceptedMicros >= cutoffMicros);
+    }
+  }
+
+  long getEarliestPinnedMicros() {
+    return jobs.stream()
+        .filter(job -> job.pinsLog)
+        .mapToLong(job -> job.earliestMicros)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   long getEarliestMicros() {
@@ -165,6 +197,7 @@ final class CandidateAssembler {
     List<Job> due =
         jobs.stream()
             .filter(job -> !job.busy && job.nextLookupMicros <= now)
+            .filter(job -> job.nextCheckMicros <= now)
             .sorted(URGENT_FIRST)
             .toList();
     List<LookupPool> expeditedPools =
@@ -179,7 +212,7 @@ final class CandidateAssembler {
               && job.expedited
               && Collections.frequency(expeditedPools, job.getLookupPool())
                   < EXPEDITED_LOOKUP_COUNT;
-      if ((freeCount > 0 || expedites) && job.assembly.isDecidable(view)) {
+      if ((freeCount > 0 || expedites) && checkWindows(job, view, now)) {
         freeCount--;
         job.usesExpeditedLookup = expedites;
         if (expedites) {
@@ -189,6 +222,16 @@ final class CandidateAssembler {
         startLookup(job, view, List.of(), job.assembly.listUncoveredKeys(List.of()));
       }
     }
+  }
+
+  /** Returns whether {@code job} is decidable. A long wait is checked less often. */
+  private static boolean checkWindows(Job job, WindowView view, long nowMicros) {
+    job.awaitsWindows = !job.assembly.isDecidable(view);
+    if (job.awaitsWindows) {
+      job.nextCheckMicros =
+          nowMicros + Math.min(SAMPLED_RETRY_MICROS, (nowMicros - job.acceptedMicros) / 20);
+    }
+    return !job.awaitsWindows;
   }
 
   /**
@@ -247,14 +290,16 @@ final class CandidateAssembler {
     if (candidate == null) {
       long now = platform.scheduler().getMonotonicMicros();
       suspendJob(job);
-      // Each round fetches the traces again, and an append without a consumer is awaited for 5 s.
+      // An append without a consumer is awaited for 5 s.
       job.nextLookupMicros =
-          now
-              + Math.min(
-                  MAX_RETRY_MICROS,
-                  job.isSampled()
-                      ? SAMPLED_RETRY_MICROS + now - job.acceptedMicros
-                      : MIN_RETRY_MICROS + (now - job.acceptedMicros) / 3);
+          job.assembly.needsFinalRound()
+              ? now
+              : now
+                  + Math.min(
+                      MAX_RETRY_MICROS,
+                      job.isSampled()
+                          ? SAMPLED_RETRY_MICROS + now - job.acceptedMicros
+                          : MIN_RETRY_MICROS + (now - job.acceptedMicros) / 3);
     } else {
       if (!candidate.missingEvidence().isEmpty()) {
         onIncomplete.accept(job.assembly.getOffer(), candidate.missingEvidence());
@@ -272,53 +317,35 @@ final class CandidateAssembler {
   }
 
   private void submitCandidate(Job job, Candidate candidate) {
-    submissions.add(new Submission(job, candidate));
-    startSubmissions();
+    submitter.addSubmission(
+        new CandidateSubmitter.Submission(
+            candidate,
+            job.getRank(),
+            () -> jobs.remove(job),
+            failure -> handleRejection(job, candidate, failure)));
   }
 
-  private void startSubmissions() {
-    while (!submissions.isEmpty() && !idleSubmitters.isEmpty()) {
-      Submission submission = submissions.remove();
-      Worker submitter = idleSubmitters.remove(idleSubmitters.size() - 1);
-      submitter.submitTask(
-          () -> {
-            PackedCandidate packed = PackedCandidate.of(submission.candidate);
-            platform.sink().submitCandidate(packed);
-            Timeline.logStage(
-                Timeline.Stage.QUEUED,
-                packed.witness(),
-                packed.missingEvidence().isEmpty(),
-                packed.conflict().resources().stream().findFirst().orElse(""));
-            return submission.job;
-          },
-          job -> {
-            jobs.remove(job);
-            releaseSubmitter(submitter);
-          },
-          failure -> {
-            handleFailure(submission, failure);
-            releaseSubmitter(submitter);
-          });
+  /** The class gets an incomplete finding with the reason, and its witness is offered again. */
+  private void handleRejection(Job job, Candidate candidate, Exception failure) {
+    LOGGER.warn(
+        "The controller refused a candidate of {}: {}",
+        candidate.witness().signature(),
+        failure.toString());
+    if (candidate.traces().isEmpty()) {
+      jobs.remove(job);
+      return;
     }
-  }
-
-  private void releaseSubmitter(Worker submitter) {
-    idleSubmitters.add(submitter);
-    startSubmissions();
-  }
-
-  private void handleFailure(Submission submission, Exception failure) {
-    if (failure instanceof IOException) {
-      platform
-          .scheduler()
-          .scheduleTask(
-              MAX_RETRY_MICROS, () -> submitCandidate(submission.job, submission.candidate));
-    } else {
-      LOGGER.warn(
-          "The controller refused a candidate of {}: {}",
-          submission.candidate.witness().signature(),
-          failure.toString());
-      jobs.remove(submission.job);
-    }
+    List<MissingEvidence> evidence =
+        List.of(
+            new MissingEvidence(
+                MissingEvidence.Cause.PARTIAL_TRACE,
+                0,
+                -1,
+                -1,
+                "the traces could not be stored ("
+                    + failure.getClass().getSimpleName()
+                    + "); see the collector's log"));
+    onIncomplete.accept(job.assembly.getOffer(), evidence);
+    submitCandidate(job, new Candidate(candidate.witness(), List.of(), evidence));
   }
 }

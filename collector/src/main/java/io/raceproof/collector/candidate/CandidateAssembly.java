@@ -54,6 +54,11 @@ final class CandidateAssembly {
   /** Whether the witness's own windows are incomplete, so that no replay needs related traces. */
   private boolean skipsRelatedTraces;
 
+  /** Whether the traces were fetched before the end of the wait for a delivery. */
+  private boolean hasStaleTraces;
+
+  private boolean needsFinalRound;
+
   CandidateAssembly(WitnessOffer offer, CollectorSettings settings) {
     this.offer = offer;
     this.settings = settings;
@@ -68,6 +73,27 @@ final class CandidateAssembly {
   void startRound(WindowView view) {
     skipsRelatedTraces =
         TraceCompleteness.judgeWitness(offer.witness(), view).state() == State.INCOMPLETE;
+    needsFinalRound = false;
+    if (hasStaleTraces && !awaitsDelivery(view)) {
+      refetchTraces();
+    }
+  }
+
+  /**
+   * Whether the last round has ended the wait for a delivery, so that the next one need not wait.
+   */
+  boolean needsFinalRound() {
+    return needsFinalRound;
+  }
+
+  private boolean awaitsDelivery(WindowView view) {
+    return closure.getLinks().stream().anyMatch(link -> mayGainDelivery(link, view));
+  }
+
+  /** The required traces may have gained detached work while the candidate waited. */
+  private void refetchTraces() {
+    closure.listRequiredTraces().forEach(trace -> wholeTraceIds.remove(trace.traceId()));
+    hasStaleTraces = false;
   }
 
   long getByteCount() {
@@ -193,13 +219,16 @@ final class CandidateAssembly {
     Set<MissingEvidence> missing = new LinkedHashSet<>();
     parts.forEach(part -> missing.addAll(part.missingEvidence()));
     missing.addAll(lookupEvidence);
-    boolean pending =
-        parts.stream().anyMatch(part -> part.state() == State.OPEN)
-            || closure.getLinks().stream().anyMatch(link -> mayGainDelivery(link, view));
-    if (pending) {
-      // These traces may gain detached work while the candidate waits.
-      traces.forEach(trace -> wholeTraceIds.remove(trace.traceId()));
+    boolean open = parts.stream().anyMatch(part -> part.state() == State.OPEN);
+    boolean awaitsDelivery = awaitsDelivery(view);
+    needsFinalRound = hasStaleTraces && !open && !awaitsDelivery;
+    if (open || needsFinalRound) {
+      refetchTraces();
+    } else {
+      // Until the wait ends, each round looks up only the messages.
+      hasStaleTraces = awaitsDelivery;
     }
+    boolean pending = open || awaitsDelivery || needsFinalRound;
     List<String> omissions = new ArrayList<>(closure.listOmissions());
     findLostDelivery(view).ifPresent(omissions::add);
     omissions.addAll(new LostCallers(closure).listOmissions());
@@ -260,6 +289,16 @@ final class CandidateAssembly {
       return markPartial(trace, "all its events", List.of());
     }
     Completeness windows = TraceCompleteness.judgeWindows(trace, view);
+    long deadlineMicros =
+        offer.witness().endMicros() + TimeUnit.MICROSECONDS.convert(settings.horizon());
+    boolean timedOut = view.coverage().throughMicros() > deadlineMicros;
+    if (windows.state() == State.OPEN
+        && timedOut
+        && trace.events().stream()
+            .anyMatch(event -> event.position().endMicros() > deadlineMicros)) {
+      // Each lookup of a request that goes on finds events in open windows.
+      return markPartial(trace, "its end", List.of());
+    }
     if (windows.state() != State.COMPLETE) {
       return windows;
     }
@@ -277,9 +316,6 @@ final class CandidateAssembly {
       return windows;
     }
     List<MissingEvidence> losses = TraceCompleteness.listLosses(trace, view);
-    boolean timedOut =
-        view.coverage().throughMicros()
-            > offer.witness().endMicros() + TimeUnit.MICROSECONDS.convert(settings.horizon());
     return timedOut || !losses.isEmpty() ? markPartial(trace, missingPart, losses) : open;
   }
 

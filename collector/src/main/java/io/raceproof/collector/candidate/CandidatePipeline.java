@@ -123,6 +123,7 @@ final class CandidatePipeline {
   long getEarliestAwaitedMicros() {
     long now = getNowMicros();
     return getEarliestMicros(
+        assembler.getEarliestMicros(),
         queue -> queue.isDue(now) ? queue.getEarliestStartMicros() : Long.MAX_VALUE);
   }
 
@@ -130,7 +131,8 @@ final class CandidatePipeline {
   long getEarliestPinnedMicros() {
     long now = getNowMicros();
     long horizonMicros = TimeUnit.MICROSECONDS.convert(settings.horizon());
-    return getEarliestMicros(queue -> queue.getPinnedMicros(horizonMicros, now));
+    return getEarliestMicros(
+        assembler.getEarliestPinnedMicros(), queue -> queue.getPinnedMicros(horizonMicros, now));
   }
 
   /**
@@ -162,6 +164,7 @@ final class CandidatePipeline {
     evictedMicros = now;
     queues.values().removeIf(queue -> queue.isEmpty() && queue.isDue(now));
     applyBudget();
+    assembler.expirePins(logHalfFull);
     tallies.evictBefore(
         micros - settings.getRetentionMicros(),
         queues.keySet().stream().map(QueueKey::signature).collect(Collectors.toSet()));
@@ -319,10 +322,10 @@ final class CandidatePipeline {
     budget.trimQueues(queues.values());
   }
 
-  private long getEarliestMicros(ToLongFunction<WitnessQueue> getMicros) {
+  private long getEarliestMicros(long assemblyMicros, ToLongFunction<WitnessQueue> getMicros) {
     return queues.values().stream()
         .mapToLong(getMicros)
-        .reduce(Math.min(assembler.getEarliestMicros(), delayed.getEarliestMicros()), Math::min);
+        .reduce(Math.min(assemblyMicros, delayed.getEarliestMicros()), Math::min);
   }
 
   private WitnessQueue getQueue(Witness witness) {

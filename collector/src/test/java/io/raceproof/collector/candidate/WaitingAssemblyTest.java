@@ -1,0 +1,234 @@
+package io.raceproof.collector.candidate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raceproof.analysis.window.Coverage;
+import io.raceproof.analysis.window.WindowView;
+import io.raceproof.collector.CollectorSettings;
+import io.raceproof.collector.lookup.LookupResult;
+import io.raceproof.collector.lookup.Lookups;
+import io.raceproof.collector.peer.LookupKey;
+import io.raceproof.collector.platform.Platform;
+import io.raceproof.collector.platform.Scheduler;
+import io.raceproof.collector.platform.Worker;
+import io.raceproof.collector.simulation.TraceBuilder;
+import io.raceproof.protocol.clock.Label;
+import io.raceproof.protocol.clock.StepPath;
+import io.raceproof.protocol.cluster.CandidateSink;
+import io.raceproof.protocol.cluster.OfferDecision;
+import io.raceproof.protocol.cluster.PackedCandidate;
+import io.raceproof.protocol.cluster.WitnessOffer;
+import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventId;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.MessageLink;
+import io.raceproof.protocol.event.Origin;
+import io.raceproof.protocol.witness.Anomaly;
+import io.raceproof.protocol.witness.MissingEvidence;
+import io.raceproof.protocol.witness.Signature;
+import io.raceproof.protocol.witness.Witness;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import org.junit.jupiter.api.Test;
+
+/** Assemblies that wait for windows, events or the controller. */
+class WaitingAssemblyTest implements Scheduler, Lookups, Worker, CandidateSink {
+  private static final long SECOND = 1_000_000;
+  private static final long START_MICROS = 10 * SECOND;
+  private static final Origin ORIGIN = new Origin(1, "inventory", "pod", "build");
+
+  private final TreeMap<Long, List<Runnable>> tasks = new TreeMap<>();
+  private final List<PackedCandidate> stored = new ArrayList<>();
+  private long nowMicros = START_MICROS + 3 * SECOND;
+  private LongFunction<List<Event>> traces = traceId -> List.of(createEntry(traceId));
+  private int traceLookupCount;
+  private int attemptCount;
+  private boolean diskFull;
+  private boolean rejectsTraces;
+  private final CandidateAssembler assembler =
+      new CandidateAssembler(
+          new Platform(this, name -> this, null, null, null, this),
+          this,
+          () -> new WindowView(new Coverage(0, (nowMicros / SECOND - 1) * SECOND, List.of()), 0),
+          (offer, missing) -> {},
+          gap -> {});
+
+  @Test
+  void assembliesInOpenWindowsLeaveTheLimitToOthers() {
+    for (int traceId = 1; traceId <= 400; traceId++) {
+      addAssembly(traceId, 1000 * SECOND);
+    }
+    runFor(SECOND);
+
+    assertThat(assembler.getJobCount()).isZero();
+    assertThat(assembler.streamBackloggedOffers()).isEmpty();
+  }
+
+  @Test
+  void waitForADeliveryFetchesTheTraceAtItsStartAndItsEnd() {
+    traces =
+        traceId ->
+            List.of(
+                createEntry(traceId),
+                createCommand(traceId, 1, START_MICROS, List.of(new MessageLink(77, 0))));
+    addAssembly(1, START_MICROS);
+    runFor(10 * SECOND);
+
+    assertThat(stored).singleElement().matches(packed -> packed.missingEvidence().isEmpty());
+    assertThat(traceLookupCount).isEqualTo(2);
+  }
+
+  @Test
+  void requestThatGoesOnPastTheHorizonIsIncomplete() {
+    traces =
+        traceId -> List.of(createCommand(traceId, (int) (nowMicros / 1000), nowMicros, List.of()));
+    addAssembly(1, START_MICROS);
+    runFor((CollectorSettings.DEFAULT.horizon().toSeconds() + 10) * SECOND);
+
+    assertThat(stored).singleElement().matches(packed -> !packed.missingEvidence().isEmpty());
+  }
+
+  @Test
+  void failingSubmissionsBackOffAndReleaseAHalfFullLog() {
+    diskFull = true;
+    for (int traceId = 1; traceId <= 100; traceId++) {
+      addAssembly(traceId, START_MICROS);
+    }
+    runFor(400 * SECOND);
+    assertThat(attemptCount).isBetween(100, 210);
+    assembler.expirePins(/* logHalfFull= */ false);
+    assertThat(assembler.getEarliestPinnedMicros()).isLessThanOrEqualTo(START_MICROS);
+
+    assembler.expirePins(/* logHalfFull= */ true);
+    assertThat(assembler.getEarliestPinnedMicros()).isEqualTo(Long.MAX_VALUE);
+
+    diskFull = false;
+    runFor(5 * SECOND);
+    assertThat(stored).hasSize(100).allMatch(packed -> packed.missingEvidence().isEmpty());
+  }
+
+  @Test
+  void rejectedCandidateBecomesIncomplete() {
+    rejectsTraces = true;
+    addAssembly(1, START_MICROS);
+    runFor(SECOND);
+
+    assertThat(stored)
+        .flatMap(PackedCandidate::missingEvidence)
+        .map(MissingEvidence::detail)
+        .singleElement()
+        .asString()
+        .contains("could not be stored");
+  }
+
+  private void addAssembly(long traceId, long micros) {
+    EventId access = new EventId(traceId, StepPath.of(1));
+    Witness witness =
+        new Witness(
+            Signature.of(1, 1, 2),
+            traceId,
+            Anomaly.NONE,
+            0,
+            access,
+            access,
+            List.of(),
+            micros,
+            micros);
+    assembler.addAssembly(
+        new CandidateAssembly(new WitnessOffer(witness, true, 1), CollectorSettings.DEFAULT), 0);
+  }
+
+  private static Event createEntry(long traceId) {
+    return new TraceBuilder(traceId, START_MICROS, "reserve")
+        .createMessage(
+            EventKind.ENTRY,
+            new TraceBuilder.Step(ORIGIN, Label.of(0), START_MICROS, START_MICROS));
+  }
+
+  private static Event createCommand(long traceId, int step, long micros, List<MessageLink> links) {
+    return new TraceBuilder(traceId, START_MICROS, "reserve")
+        .createEvent(
+            EventKind.COMMAND,
+            new TraceBuilder.Step(ORIGIN, Label.of(step), micros, micros),
+            Bytes.EMPTY,
+            List.of(),
+            links);
+  }
+
+  private void runFor(long durationMicros) {
+    for (long endMicros = nowMicros + durationMicros; nowMicros < endMicros; ) {
+      assembler.startLookups();
+      while (!tasks.isEmpty() && tasks.firstKey() <= nowMicros) {
+        tasks.pollFirstEntry().getValue().forEach(Runnable::run);
+      }
+      nowMicros += SECOND / 10;
+    }
+  }
+
+  @Override
+  public void startLookup(
+      List<LookupKey> keys, Consumer<LookupResult> onResult, Runnable onFailure) {
+    List<Event> events = new ArrayList<>();
+    for (LookupKey key : keys) {
+      if (key.kind() == LookupKey.Kind.TRACE) {
+        traceLookupCount++;
+        events.addAll(traces.apply(key.id()));
+      }
+    }
+    scheduleTask(0, () -> onResult.accept(new LookupResult(events, List.of())));
+  }
+
+  @Override
+  public int getPendingCount() {
+    return 0;
+  }
+
+  @Override
+  public List<OfferDecision> offerWitnesses(List<WitnessOffer> offers) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void submitCandidate(PackedCandidate candidate) throws IOException {
+    attemptCount++;
+    if (diskFull) {
+      throw new IOException("no space left on device");
+    }
+    if (rejectsTraces && candidate.missingEvidence().isEmpty()) {
+      throw new IllegalArgumentException("the request is too large");
+    }
+    stored.add(candidate);
+  }
+
+  @Override
+  public <T> void submitTask(
+      Callable<T> task, Consumer<T> onSuccess, Consumer<Exception> onFailure) {
+    try {
+      T result = task.call();
+      scheduleTask(0, () -> onSuccess.accept(result));
+    } catch (Exception e) {
+      scheduleTask(0, () -> onFailure.accept(e));
+    }
+  }
+
+  @Override
+  public long getWallMicros() {
+    return nowMicros;
+  }
+
+  @Override
+  public long getMonotonicMicros() {
+    return nowMicros;
+  }
+
+  @Override
+  public void scheduleTask(long delayMicros, Runnable task) {
+    tasks.computeIfAbsent(nowMicros + delayMicros, unused -> new ArrayList<>()).add(task);
+  }
+}
