@@ -6,7 +6,10 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
@@ -16,18 +19,33 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Handles a log that starts after the latest snapshot, as when that snapshot is missing from a
- * restored disk. Ratis would accept new entries and never apply any.
+ * Handles a log with missing entries, as in a restored copy that a snapshot has overtaken. Ratis
+ * would refuse a gap between segments, and never apply the entries after a missing snapshot.
  */
 final class LogGap {
   private static final Logger LOG = LoggerFactory.getLogger(LogGap.class);
-  private static final Pattern SEGMENT_NAME = Pattern.compile("log_(inprogress_)?(\\d+)(-\\d+)?");
+  private static final Pattern SEGMENT_NAME =
+      Pattern.compile("log_(inprogress_)?(\\d+)(?:-(\\d+))?");
 
   private static final String DETACHED_PREFIX = "detached-";
 
   private LogGap() {}
 
-  /** Renames the segments of such a log, which leaves a stale disk for {@link RecoveryGate}. */
+  /** {@code nextIndex} follows its last entry, and is {@link Long#MAX_VALUE} while it is open. */
+  private record Segment(Path file, long firstIndex, long nextIndex) {
+    static Optional<Segment> parseName(Path file) {
+      Matcher name = SEGMENT_NAME.matcher(file.getFileName().toString());
+      if (!name.matches()) {
+        return Optional.empty();
+      }
+      long nextIndex = name.group(3) == null ? Long.MAX_VALUE : Long.parseLong(name.group(3)) + 1;
+      return Optional.of(new Segment(file, Long.parseLong(name.group(2)), nextIndex));
+    }
+  }
+
+  /**
+   * Renames the segments beyond a gap, which at worst leaves a stale disk for {@link RecoveryGate}.
+   */
   static void detachUnusableLog(RaftSettings settings) throws IOException {
     if (!Files.isDirectory(settings.directory())) {
       return;
@@ -36,28 +54,50 @@ final class LogGap {
     try (Stream<Path> paths = Files.walk(settings.directory(), 3)) {
       files = paths.toList();
     }
-    long firstIndex = streamIndexes(files, SEGMENT_NAME).min().orElse(0);
     long snapshotIndex =
         streamIndexes(files, SimpleStateMachineStorage.SNAPSHOT_REGEX).max().orElse(-1);
-    if (firstIndex <= snapshotIndex + 1) {
+    List<Segment> segments =
+        files.stream()
+            .flatMap(file -> Segment.parseName(file).stream())
+            .sorted(Comparator.comparingLong(Segment::firstIndex))
+            .toList();
+    List<Segment> usable = selectUsable(segments, snapshotIndex);
+    if (usable.size() == segments.size()) {
       return;
     }
-    String problem =
-        "%s has no snapshot of the entries before its log's first index %d"
-            .formatted(settings.directory(), firstIndex);
-    if (settings.isVoter() && settings.voters().size() == 1) {
-      throw new IOException(problem + "; restore a backup of this controller");
+    if (usable.isEmpty() || !usable.contains(segments.get(segments.size() - 1))) {
+      String problem =
+          "%s has neither a snapshot nor a log of some entries before index %d"
+              .formatted(settings.directory(), segments.get(segments.size() - 1).firstIndex);
+      if (settings.isVoter() && settings.voters().size() == 1) {
+        throw new IOException(problem + "; restore a backup of this controller");
+      }
+      LOG.warn("{}; fetching the state from the other controllers", problem);
     }
-    LOG.warn("{}; fetching the state from the other controllers", problem);
-    for (Path file : files) {
-      if (SEGMENT_NAME.matcher(file.getFileName().toString()).matches()) {
+    for (Segment segment : segments) {
+      if (!usable.contains(segment)) {
         Files.move(
-            file,
-            file.resolveSibling(DETACHED_PREFIX + file.getFileName()),
+            segment.file,
+            segment.file.resolveSibling(DETACHED_PREFIX + segment.file.getFileName()),
             StandardCopyOption.REPLACE_EXISTING);
       }
     }
     Directories.forceTree(settings.directory());
+  }
+
+  /** Returns the last run of consecutive segments that no missing entry parts from the snapshot. */
+  private static List<Segment> selectUsable(List<Segment> segments, long snapshotIndex) {
+    List<Segment> run = new ArrayList<>();
+    for (Segment segment : segments) {
+      if (run.isEmpty() || run.get(run.size() - 1).nextIndex < segment.firstIndex) {
+        if (segment.firstIndex > snapshotIndex + 1) {
+          break;
+        }
+        run.clear();
+      }
+      run.add(segment);
+    }
+    return run;
   }
 
   /** Deletes the segments in {@code logDirectory} that {@link #detachUnusableLog} has renamed. */
