@@ -28,6 +28,9 @@ final class RosterService implements EmitterRoster {
   /** The interval of statuses plus the lag of an idle collector, with a margin. */
   private static final Duration MAX_STATUS_DELAY = Duration.ofSeconds(3);
 
+  /** A caller whose clock is ahead has not waited for the seals that follow its list. */
+  private static final Duration MAX_SEAL_INTERVAL = Duration.ofSeconds(2);
+
   private final StateAccess access;
   private final CoverageTracker coverage;
   private final RevisionService revisions;
@@ -136,7 +139,8 @@ final class RosterService implements EmitterRoster {
         Collections.min(
             List.of(
                 localListedAt.plus(StatusService.SILENCE_THRESHOLD), now.minus(MAX_STATUS_DELAY)));
-    if (!coverage.isProcessedThrough(state, Collections.max(List.of(localListedAt, requiredAt)))
+    if (!coverage.isProcessedThrough(
+            state, Collections.max(List.of(localListedAt.plus(MAX_SEAL_INTERVAL), requiredAt)))
         || coverage.getLastDepartureAt().plus(StatusService.SILENCE_THRESHOLD).isAfter(now)) {
       throw new IOException(
           "a collector is behind or has just failed, so the emitters' latest seals are not known yet");

@@ -403,6 +403,21 @@ class MembershipTest {
   }
 
   @Test
+  void syncFromAClockThatIsAheadWaitsForTheNextSeal() throws IOException {
+    registerEmitter(1, "pod-a", 60);
+    Instant listedAt = leader.now.plusMillis(14_900);
+    EmitterRoster roster = leader.getService(EmitterRoster.class);
+    for (int second = 1; second <= 15; second++) {
+      EmitterProgress previousSeal = createProgress(1, second, 100);
+      leader.advanceSeconds(1);
+      sendStatus(FIRST, List.of(), previousSeal);
+      sendStatus(SECOND, List.of());
+      assertThatThrownBy(() -> roster.syncEmitters(Set.of(), listedAt))
+          .hasMessageContaining("not known yet");
+    }
+  }
+
+  @Test
   void syncRetiresNobodyWhileACollectorStallsOrFailsOver() throws IOException {
     registerEmitter(1, "pod-a", 60);
     sendStatus(FIRST, List.of());

@@ -74,13 +74,14 @@ final class ConfigurationParser {
             .flatMap(value -> value.asItems().stream())
             .map(IncludePattern::new)
             .toList();
-    patterns.forEach(IncludePattern::requireDirectory);
     return patterns;
   }
 
   /** Returns the roots of the files that {@code root} includes, except those without content. */
   static List<YamlValue> readIncluded(YamlValue root) {
-    return listPatterns(root).stream()
+    List<IncludePattern> patterns = listPatterns(root);
+    patterns.forEach(IncludePattern::requireDirectory);
+    return patterns.stream()
         .flatMap(pattern -> pattern.listFiles().stream())
         .distinct()
         .filter(file -> !file.equals(root.file().toAbsolutePath().normalize()))

@@ -110,7 +110,8 @@ public final class ConfigurationSource {
   }
 
   private long hashIncludedFiles() {
-    return listIncludedFiles().mapToLong(BuildFingerprints::hashMetadata).sum();
+    return listIncludedFiles().mapToLong(BuildFingerprints::hashMetadata).sum()
+        + includePatterns.stream().filter(IncludePattern::hasDirectory).count();
   }
 
   private long hashOwnFiles() {

@@ -23,13 +23,21 @@ record IncludePattern(YamlValue source) {
 
   /** A pattern may match no file yet, but a missing directory is a mistake. */
   void requireDirectory() {
+    if (!hasDirectory()) {
+      throw source.createError("the directory " + getDirectory() + " does not exist");
+    }
+  }
+
+  boolean hasDirectory() {
+    return Files.isDirectory(getDirectory());
+  }
+
+  private Path getDirectory() {
     Path directory = Objects.requireNonNull(getPattern().getParent());
     while (directory.toString().contains("*")) {
       directory = Objects.requireNonNull(directory.getParent());
     }
-    if (!Files.isDirectory(directory)) {
-      throw source.createError("the directory " + directory + " does not exist");
-    }
+    return directory;
   }
 
   private Path getPattern() {

@@ -64,8 +64,11 @@ public final class EndedEmitterFinder {
     Map<String, String> evidenceById = new LinkedHashMap<>();
     for (EmitterStatus emitter : silent) {
       // Pods of several namespaces may have the name, and any of them may be the emitter's.
+      List<Pod> namesakes = podsByName.getOrDefault(getPodName(emitter), List.of());
+      boolean declared = namesakes.stream().anyMatch(pod -> pod.declaresService(emitter.service()));
       List<Optional<String>> ends =
-          podsByName.getOrDefault(getPodName(emitter), List.of()).stream()
+          namesakes.stream()
+              .filter(pod -> !declared || pod.mentionsAgent())
               .map(pod -> pod.findEnd(emitter, now).or(() -> findLostNode(pod, usableNodeNames)))
               .toList();
       if (ends.stream().allMatch(Optional::isPresent)) {

@@ -80,6 +80,16 @@ record Pod(Metadata metadata, Spec spec, Status status) {
         : Optional.empty();
   }
 
+  boolean mentionsAgent() {
+    return spec.containers.stream().anyMatch(Container::mentionsAgent);
+  }
+
+  boolean declaresService(String service) {
+    return spec.containers.stream()
+        .flatMap(container -> streamAll(container.env))
+        .anyMatch(new Variable("RACEPROOF_SERVICE", service)::equals);
+  }
+
   /** Returns the containers that may run the agent, which an image can also add by itself. */
   private List<String> listAgentContainers() {
     List<Container> others =

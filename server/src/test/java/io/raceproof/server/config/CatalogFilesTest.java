@@ -139,6 +139,18 @@ class CatalogFilesTest {
         .containsExactly("v2.jar", "v1.jar");
   }
 
+  @Test
+  void directoryThatAppearsAfterItsPatternIsAChange() throws IOException {
+    ConfigurationSource source = loadText("services: {}");
+    writeFile("raceproof.yaml", "include: teams/*.yaml");
+    assertThatIllegalArgumentException().isThrownBy(source::reloadFiles);
+    assertThat(source.hasChanged()).isFalse();
+
+    Files.createDirectory(directory.resolve("teams"));
+
+    assertThat(source.hasChanged()).isTrue();
+  }
+
   private ConfigurationSource loadText(String text) throws IOException {
     return new ConfigurationSource(
         writeFile("raceproof.yaml", text), new LocalCatalog(directory.resolve("catalog")));

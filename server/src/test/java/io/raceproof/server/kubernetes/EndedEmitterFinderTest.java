@@ -128,6 +128,20 @@ class EndedEmitterFinderTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"wallet, Failed", "other,"})
+  void namesakeWithoutTheAgentIsIgnoredOnlyBesideAPodOfTheService(String service, String expected)
+      throws IOException {
+    String variable = "'JAVA_TOOL_OPTIONS', 'value': '-javaagent:/raceproof.jar'";
+    pods =
+        List.of(
+            POD.replace("'Running'", "'Failed'")
+                .replace(variable, "'RACEPROOF_SERVICE', 'value': '" + service + "'"),
+            POD.replace(variable, "'MODE', 'value': 'staging'"));
+
+    assertEvidence(expected);
+  }
+
+  @ParameterizedTest
   @CsvSource({"403, {}", "200, {}", "200, null", "200, <html>", "200, ''"})
   void failedListIsNoEvidence(int failedStatus, String body) throws IOException {
     findEnded(EmitterStatus.State.LIVE);
