@@ -140,7 +140,7 @@ class WitnessLookupTest {
 
   @Test
   void repeatedSearchesCoverAMaxStalenessBeyondTheRetention() throws IOException {
-    maxStaleness = Duration.ofSeconds(300);
+    maxStaleness = Duration.ofMinutes(5);
     addLoggedCall("/v1/charges/ch_1001/capture", 6);
     addLoggedCall("/v1/charges/ch_1002/capture", 290);
     for (long seconds = 65; seconds < 400; seconds += 65) {
