@@ -34,6 +34,7 @@ public record Case(String name, int size, int minCommandCount, Body body) {
             SqlSessionCases.ALL,
             SqlLimitCases.ALL,
             SqlAccountCases.ALL,
+            SqlInterferenceCases.ALL,
             MongoCases.ALL,
             ObjectCases.ALL,
             ContentCases.ALL)

@@ -192,7 +192,7 @@ final class SqlLimitCases {
     }
   }
 
-  private static Connection connectTo(
+  static Connection connectTo(
       Environment environment, String scheme, String database, String options) throws SQLException {
     return DriverManager.getConnection(
         environment.getJdbcUrl(scheme).replaceFirst("/[^/?]*\\?", "/" + database + "?") + options);

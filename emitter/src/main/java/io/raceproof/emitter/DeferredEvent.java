@@ -48,6 +48,11 @@ public abstract class DeferredEvent {
   /** Runs once, on any thread. */
   public abstract Event createEvent();
 
+  /** Whether a gap with its key patterns replaces the event. Runs after {@link #createEvent}. */
+  public boolean isStoreUnknown() {
+    return false;
+  }
+
   /** Returns the bytes that an event with this content retains, beyond those of any event. */
   public static long measureContent(Operation operation, List<Access> accesses) {
     long size =

@@ -115,6 +115,10 @@ public final class EventBuffer {
         gaps.addEvent(Gap.Cause.OVERSIZED_EVENT, event);
         return false;
       }
+      if (deferred.isStoreUnknown()) {
+        gaps.addEvent(Gap.Cause.HOOK_FAILURE, event);
+        return false;
+      }
       deferred.event = event;
       return true;
     } catch (RuntimeException | LinkageError | StackOverflowError failure) {

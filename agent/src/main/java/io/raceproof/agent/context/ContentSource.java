@@ -14,6 +14,14 @@ public interface ContentSource {
   long estimateBytes();
 
   /**
+   * Whether a gap replaces the event, because its accesses would not conflict with those of a
+   * process that knows the store's identity. Runs after {@link #createContent}.
+   */
+  default boolean isStoreUnknown() {
+    return false;
+  }
+
+  /**
    * Frees what was captured, once the event is built or sampled out. The host may keep the source
    * reachable.
    */

@@ -44,6 +44,11 @@ record Step(EntryScope scope, Label label, Site site, TaskState state, long star
             return Step.this.createEvent(
                 kind, endMicros, content.operation(), content.accesses(), content.messages());
           }
+
+          @Override
+          public boolean isStoreUnknown() {
+            return source.isStoreUnknown();
+          }
         });
   }
 

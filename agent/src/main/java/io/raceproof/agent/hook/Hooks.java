@@ -15,6 +15,7 @@ public final class Hooks {
               "org.postgresql.Driver",
               "org.postgresql.jdbc",
               "org.postgresql.xa.",
+              "org.postgresql.hostchooser.GlobalHostStatusTracker",
               "org.postgresql.core.v3.AuthenticationPluginManager",
               "org.postgresql.core.v3.QueryExecutorImpl",
               "org.mariadb.jdbc.",

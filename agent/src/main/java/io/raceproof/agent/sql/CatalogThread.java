@@ -32,6 +32,15 @@ public final class CatalogThread {
     }
   }
 
+  /** Runs {@code task} on a new thread that counts as this one, so that it waits for no other. */
+  public static void startTask(Runnable task) {
+    try (Activation ignored = Tracer.suppress()) {
+      Thread thread = AgentThreads.createThread(THREAD_NAME, task);
+      thread.setContextClassLoader(task.getClass().getClassLoader());
+      thread.start();
+    }
+  }
+
   /** A driver may load its plug-ins through the context class loader. */
   private static void runIfReachable(WeakReference<Runnable> reference) {
     Runnable task = reference.get();

@@ -57,12 +57,15 @@ record AccountLimits(
   }
 
   /** Returns {@link #NONE} for a compatible server that lacks these views or variables. */
-  static AccountLimits probeLimits(Connection connection, JdbcUrl url) {
+  static AccountLimits probeLimits(Connection connection, JdbcUrl url) throws SQLException {
     try {
       return url.product().equals("postgresql")
           ? probePostgresql(connection)
           : probeMysql(connection);
-    } catch (SQLException | ReflectiveOperationException | RuntimeException unsupported) {
+    } catch (SQLException unsupported) {
+      SqlEndpoint.throwIfTransient(unsupported);
+      return NONE;
+    } catch (ReflectiveOperationException | RuntimeException unsupported) {
       return NONE;
     }
   }
@@ -71,12 +74,13 @@ record AccountLimits(
       throws SQLException, ReflectiveOperationException {
     Map<String, String> row = IdentityProbe.listRows(connection, POSTGRESQL_QUERY).get(0);
     // A pooler announces a process id of its own, and shares the server's slots among its clients.
+    // In session mode, an idle client keeps one of them.
     Object announcedId = connection.getClass().getMethod("getBackendPID").invoke(connection);
     boolean external = EXTERNAL_USERS.contains(connection.getMetaData().getUserName());
     return String.valueOf(announcedId).equals(row.get("pid"))
         ? new AccountLimits(
             Long.parseLong(row.get("free")), external, "t".equals(row.get("spare")), 0)
-        : new AccountLimits(Long.MAX_VALUE, external, true, 0);
+        : new AccountLimits(Long.MAX_VALUE, external, false, 0);
   }
 
   private static AccountLimits probeMysql(Connection connection) throws SQLException {
@@ -104,10 +108,11 @@ record AccountLimits(
         quota.find() ? Long.parseLong(quota.group(1)) : 0);
   }
 
-  private static String readUserDefinition(Connection connection) {
+  private static String readUserDefinition(Connection connection) throws SQLException {
     try {
       return IdentityProbe.listRows(connection, "SHOW CREATE USER CURRENT_USER()").toString();
     } catch (SQLException unsupported) {
+      SqlEndpoint.throwIfTransient(unsupported);
       return "";
     }
   }

@@ -3,7 +3,6 @@ package io.raceproof.agent.hook.jdbc;
 import static io.raceproof.agent.hook.jdbc.CatalogReader.readClockMillis;
 
 import io.raceproof.agent.sql.CatalogThread;
-import io.raceproof.stores.sql.model.SqlSession;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -11,27 +10,29 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A database account that the catalog reader shares with the service. The reader leaves the last
- * connection slot free. If the server counts logins, it logs in only just after the service has,
- * while the password is known to be valid, and keeps that connection. If the server counts queries,
- * the reader and the probes keep to a {@link QueryBudget}. Thread-safe.
+ * A database account that the agent shares with the service. The agent has at most one connection
+ * to it, and gives that up if it has taken the last slot. If the server counts logins, the agent
+ * logs in only just after the service has, while the password is known to be valid, and keeps that
+ * connection. If the server counts queries, the reader and the probes keep to a {@link
+ * QueryBudget}. Thread-safe.
  */
 final class CatalogAccount implements CatalogConnector {
   private static final int MAX_ACCOUNT_COUNT = 4096;
-  private static final long PROBE_INTERVAL_MILLIS = 1000;
+  private static final long HAND_OVER_MILLIS = 250;
   private static final long SUSPENSION_MILLIS = 60_000;
   private static final long PASSWORD_VALIDITY_MILLIS = 5000;
   private static final long IDLE_TIMEOUT_MILLIS = 300_000;
-  private static final int NETWORK_TIMEOUT_MILLIS = 60_000;
   private static final int VALIDATION_TIMEOUT_SECONDS = 5;
   private static final Pattern PASSWORD_OPTION = Pattern.compile("(?i)password\\d?=[^&]*");
   private static final Map<List<String>, CatalogAccount> ACCOUNTS = new ConcurrentHashMap<>();
 
   private final JdbcUrl url;
+  private final ServerMonitor serverMonitor;
   private final LoginRetry retry = new LoginRetry(this);
   private final QueryBudget queryBudget = new QueryBudget();
 
@@ -40,22 +41,23 @@ final class CatalogAccount implements CatalogConnector {
 
   private volatile @Nullable CatalogLogin login;
   private volatile AccountLimits limits = AccountLimits.NONE;
-  private volatile SqlSession.@Nullable Server probedServer;
   private volatile long serviceLoginMillis;
-  private volatile long nextProbeMillis = Long.MIN_VALUE;
-  private volatile long stallEndMillis = Long.MIN_VALUE;
   private volatile long suspensionEndMillis = Long.MIN_VALUE;
 
   /** When the reader last gave up its slot; {@link Long#MAX_VALUE} while it may hold one. */
   private volatile long slotReleaseMillis = Long.MIN_VALUE;
 
-  // Confined to the catalog thread.
+  /** Held while the connection is in use. No thread of the service takes it. */
+  private final ReentrantLock connectionLock = new ReentrantLock();
+
+  // Guarded by connectionLock.
   private @Nullable Connection idleConnection;
   private long connectMillis;
-  private long lastUseMillis;
+  private long expiryMillis;
 
   private CatalogAccount(JdbcUrl url) {
     this.url = url;
+    serverMonitor = new ServerMonitor(url, this);
   }
 
   static CatalogAccount getAccount(JdbcUrl url, String text, @Nullable Properties properties) {
@@ -73,47 +75,18 @@ final class CatalogAccount implements CatalogConnector {
     return retry;
   }
 
-  void setProbedServer(SqlSession.Server server) {
-    probedServer = server;
+  ServerMonitor getServerMonitor() {
+    return serverMonitor;
+  }
+
+  boolean countsLogins() {
+    return limits.countsLogins();
   }
 
   /** The service has just connected with the arguments of {@code serviceLogin}. */
   void noteServiceLogin(CatalogLogin serviceLogin) {
     login = serviceLogin;
     serviceLoginMillis = readClockMillis();
-  }
-
-  /** Notes that a new connection has not answered the probes in time. */
-  void markStalled() {
-    stallEndMillis = readClockMillis() + SUSPENSION_MILLIS;
-    nextProbeMillis = Long.MIN_VALUE;
-  }
-
-  boolean isStalled() {
-    return readClockMillis() < stallEndMillis;
-  }
-
-  /**
-   * Updates the limits through a {@code connection} that the service has not used yet.
-   *
-   * @return an earlier login's settings if no probes may be sent on {@code connection}, else null
-   */
-  SqlSession.@Nullable Server probeAccount(Connection connection) {
-    long nowMillis = readClockMillis();
-    if (probedServer != null
-        && !queryBudget.tryReserveProbes(limits.hourlyQueryQuota(), nowMillis)) {
-      return probedServer;
-    }
-    if (nowMillis >= nextProbeMillis) {
-      nextProbeMillis = nowMillis + PROBE_INTERVAL_MILLIS;
-      limits = AccountLimits.probeLimits(connection, url);
-      if (limits.freeSlotCount() >= 2) {
-        suspensionEndMillis = Long.MIN_VALUE;
-      } else {
-        suspendReader();
-      }
-    }
-    return null;
   }
 
   /** Makes the reader give up its slot after the current read, and take none for a while. */
@@ -131,26 +104,60 @@ final class CatalogAccount implements CatalogConnector {
   @Override
   public Connection acquireConnection() throws SQLException {
     reserveRead();
+    Connection connection = takeConnection(true);
+    if (isSuspended()) {
+      releaseConnection(connection);
+      throw createSlotRefusal();
+    }
+    return connection;
+  }
+
+  /**
+   * Returns a new connection, which the caller must release soon, because it may have the last
+   * slot. The {@code first} probe reveals the query quota.
+   */
+  Connection acquireProbeConnection(boolean first) throws SQLException {
+    if (!first && !queryBudget.tryReserveProbes(limits.hourlyQueryQuota(), readClockMillis())) {
+      throw new BudgetExhaustedException();
+    }
+    return takeConnection(false);
+  }
+
+  /** Keeps {@link #connectionLock} unless it throws. */
+  private Connection takeConnection(boolean reusesIdle) throws SQLException {
+    connectionLock.lock();
     Connection connection = idleConnection;
-    idleConnection = null;
-    if (connection != null && !connection.isValid(VALIDATION_TIMEOUT_SECONDS)) {
-      closeConnection(connection);
-      connection = null;
-    }
-    if (connection == null) {
-      connection = openConnection();
-    }
     try {
-      connection.setNetworkTimeout(Runnable::run, NETWORK_TIMEOUT_MILLIS);
+      if (connection != null && !reusesIdle) {
+        checkLoginAllowed();
+      }
+    } catch (LoginDeferredException deferral) {
+      connectionLock.unlock();
+      throw deferral;
+    }
+    idleConnection = null;
+    try {
+      if (connection != null && !(reusesIdle && connection.isValid(VALIDATION_TIMEOUT_SECONDS))) {
+        closeConnection(connection);
+        connection = null;
+      }
+      if (connection == null) {
+        connection = openConnection();
+      }
       connection.setAutoCommit(true);
       limits = AccountLimits.probeLimits(connection, url);
       if (limits.freeSlotCount() < 1) {
         suspendReader();
       }
-      checkNotSuspended();
       return connection;
     } catch (SQLException | RuntimeException | Error failure) {
-      closeConnection(connection);
+      try {
+        if (connection != null) {
+          closeConnection(connection);
+        }
+      } finally {
+        connectionLock.unlock();
+      }
       throw failure;
     }
   }
@@ -169,13 +176,35 @@ final class CatalogAccount implements CatalogConnector {
 
   @Override
   public void releaseConnection(Connection connection) {
-    if (limits.countsLogins() && limits.hasSpareSlots() && !isSuspended()) {
+    releaseConnection(connection, false);
+  }
+
+  /** With {@code handsOver}, the caller must call {@link #awaitHandOver}. */
+  void releaseConnection(Connection connection, boolean handsOver) {
+    try {
+      boolean kept = limits.countsLogins() && limits.hasSpareSlots();
+      if (isSuspended() || !(kept || handsOver)) {
+        closeConnection(connection);
+        return;
+      }
       idleConnection = connection;
-      lastUseMillis = readClockMillis();
-      CatalogThread.scheduleTask(expiryTask, IDLE_TIMEOUT_MILLIS + PROBE_INTERVAL_MILLIS);
-    } else {
-      closeConnection(connection);
+      expiryMillis = readClockMillis() + (kept ? IDLE_TIMEOUT_MILLIS : HAND_OVER_MILLIS);
+      if (kept) {
+        CatalogThread.scheduleTask(expiryTask, IDLE_TIMEOUT_MILLIS + HAND_OVER_MILLIS);
+      }
+    } finally {
+      connectionLock.unlock();
     }
+  }
+
+  /** Closes a probe's connection that the reader has not taken, since its thread may be busy. */
+  void awaitHandOver() {
+    try {
+      Thread.sleep(HAND_OVER_MILLIS + 1);
+    } catch (InterruptedException interruption) {
+      Thread.currentThread().interrupt();
+    }
+    closeExpiredConnection();
   }
 
   @Override
@@ -183,12 +212,18 @@ final class CatalogAccount implements CatalogConnector {
     return connectMillis < serviceLoginMillis;
   }
 
-  private Connection openConnection() throws SQLException {
-    checkNotSuspended();
+  private void checkLoginAllowed() throws LoginDeferredException {
+    if (isSuspended()) {
+      throw createSlotRefusal();
+    }
     if (limits.countsLogins()
         && readClockMillis() - serviceLoginMillis > PASSWORD_VALIDITY_MILLIS) {
       throw new LoginDeferredException("a login with an outdated password could lock the account");
     }
+  }
+
+  private Connection openConnection() throws SQLException {
+    checkLoginAllowed();
     slotReleaseMillis = Long.MAX_VALUE;
     try {
       Connection connection = Objects.requireNonNull(login).openConnection();
@@ -198,7 +233,7 @@ final class CatalogAccount implements CatalogConnector {
       slotReleaseMillis = readClockMillis();
       if (LoginRetry.isSlotRefusal(failure)) {
         suspendReader();
-        checkNotSuspended();
+        throw createSlotRefusal();
       }
       throw failure;
     }
@@ -208,18 +243,23 @@ final class CatalogAccount implements CatalogConnector {
     return readClockMillis() < suspensionEndMillis;
   }
 
-  private void checkNotSuspended() throws LoginDeferredException {
-    if (isSuspended()) {
-      throw new LoginDeferredException("the account has fewer than 2 free connection slots");
-    }
+  private static LoginDeferredException createSlotRefusal() {
+    return new LoginDeferredException("the account has fewer than 2 free connection slots");
   }
 
+  /** A connection that is in use is checked at its release. */
   private void closeExpiredConnection() {
-    Connection connection = idleConnection;
-    if (connection != null
-        && (isSuspended() || readClockMillis() - lastUseMillis >= IDLE_TIMEOUT_MILLIS)) {
-      idleConnection = null;
-      closeConnection(connection);
+    if (!connectionLock.tryLock()) {
+      return;
+    }
+    try {
+      Connection connection = idleConnection;
+      if (connection != null && (isSuspended() || readClockMillis() >= expiryMillis)) {
+        idleConnection = null;
+        closeConnection(connection);
+      }
+    } finally {
+      connectionLock.unlock();
     }
   }
 

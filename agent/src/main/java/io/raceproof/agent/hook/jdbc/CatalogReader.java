@@ -3,6 +3,7 @@ package io.raceproof.agent.hook.jdbc;
 import io.raceproof.agent.context.Activation;
 import io.raceproof.agent.context.Tracer;
 import io.raceproof.agent.sql.CatalogThread;
+import io.raceproof.stores.sql.model.CatalogSession;
 import io.raceproof.stores.sql.model.SqlIdentity;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -14,11 +15,17 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Limits the rate of one database's catalog connections. Each connection serves all schemas that
- * have requested a read since the previous one. Thread-safe.
+ * Limits the rate of one database's catalog connections. Each connection serves the schemas that
+ * have requested a read since the previous one, as far as it can in a short time. Thread-safe.
  */
 final class CatalogReader {
   private static final long CONNECTION_INTERVAL_MILLIS = 1000;
+
+  /** No further schema's read starts on a connection after this time. See {@link LoginRetry}. */
+  private static final long MAX_BATCH_MILLIS = 500;
+
+  /** The ratio of the pause after a batch that has left schemas unread to the batch's duration. */
+  private static final int PAUSE_FACTOR = 2;
 
   private final SqlIdentity identity;
 
@@ -34,6 +41,8 @@ final class CatalogReader {
    * Lags by up to one interval, so that a write just after an idle reader's read is not delayed.
    */
   private long nextStartMillis = Long.MIN_VALUE;
+
+  private long pauseEndMillis = Long.MIN_VALUE;
 
   /** A scheduled read. {@code startMillis} is a value of {@link #readClockMillis}. */
   record Read(long startMillis, CompletableFuture<@Nullable Void> completion) {}
@@ -75,13 +84,25 @@ final class CatalogReader {
     Read read;
     Queue<ConstraintMonitor> monitors;
     synchronized (this) {
+      if (readClockMillis() < pauseEndMillis) {
+        CatalogThread.scheduleTask(batchTask, pauseEndMillis - readClockMillis());
+        return;
+      }
       read = pendingRead;
       pendingRead = null;
       monitors = new ArrayDeque<>(pendingMonitors);
       pendingMonitors.clear();
     }
     try (Activation ignored = Tracer.suppress()) {
-      readSchemas(connector, monitors);
+      long durationMillis = readSchemas(connector, monitors);
+      if (!monitors.isEmpty()) {
+        CompletableFuture<@Nullable Void> remainder = postponeReads(monitors, durationMillis);
+        if (read != null) {
+          CompletableFuture<@Nullable Void> completion = read.completion;
+          var unused = remainder.thenRun(() -> completion.complete(null));
+          read = null;
+        }
+      }
     } catch (Exception | Error failure) {
       if (failure instanceof CatalogConnector.LoginDeferredException) {
         synchronized (this) {
@@ -96,19 +117,33 @@ final class CatalogReader {
     }
   }
 
-  /** Removes each of {@code monitors} that it has served. */
-  private void readSchemas(CatalogConnector source, Queue<ConstraintMonitor> monitors)
+  /** Puts {@code monitors} ahead of the later requests, and returns the completion of all. */
+  private synchronized CompletableFuture<@Nullable Void> postponeReads(
+      Queue<ConstraintMonitor> monitors, long durationMillis) {
+    pauseEndMillis = readClockMillis() + PAUSE_FACTOR * durationMillis;
+    monitors.addAll(pendingMonitors);
+    pendingMonitors.clear();
+    pendingMonitors.addAll(monitors);
+    return scheduleRead(monitors.element()).completion;
+  }
+
+  /** Removes each of {@code monitors} that it has served, and returns the milliseconds taken. */
+  private long readSchemas(CatalogConnector source, Queue<ConstraintMonitor> monitors)
       throws SQLException {
     Connection connection = source.acquireConnection();
     try {
       if (!source.isConnectionOutdated()) {
         SqlEndpoint.of(identity).refreshTarget(connection);
       }
-      while (!monitors.isEmpty()) {
-        monitors.remove().readConstraints(connection);
-        if (!monitors.isEmpty()) {
-          source.reserveRead();
+      CatalogSession session = CatalogSession.forProduction(connection, identity.dialect());
+      long startMillis = readClockMillis();
+      while (true) {
+        monitors.remove().readConstraints(session);
+        long durationMillis = readClockMillis() - startMillis;
+        if (monitors.isEmpty() || durationMillis >= MAX_BATCH_MILLIS) {
+          return durationMillis;
         }
+        source.reserveRead();
       }
     } finally {
       source.releaseConnection(connection);

@@ -4,11 +4,11 @@ import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.sql.CatalogThread;
 import io.raceproof.emitter.Emitter;
 import io.raceproof.redaction.sql.SchemaNames;
+import io.raceproof.stores.sql.model.CatalogSession;
 import io.raceproof.stores.sql.model.ConstraintReader;
 import io.raceproof.stores.sql.model.SchemaConstraints;
 import io.raceproof.stores.sql.model.SqlIdentity;
 import io.raceproof.stores.sql.model.SqlKeys;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
@@ -44,6 +44,8 @@ final class ConstraintMonitor {
 
   private static final Map<Schema, ConstraintMonitor> MONITORS = new ConcurrentHashMap<>();
 
+  private static final CatalogMemory MEMORY = new CatalogMemory();
+
   private final Schema schema;
   private final String schemaId;
   private final AtomicBoolean refreshRequested = new AtomicBoolean();
@@ -73,7 +75,13 @@ final class ConstraintMonitor {
 
   private volatile boolean throttled;
   private volatile boolean announcesReads;
-  private volatile boolean budgetExhausted;
+
+  /** Whether the last read stands, because the query budget or a table lock prevents another. */
+  private volatile boolean outdated;
+
+  /** Whether the memory budget has refused this monitor, or it has ended. It then reads nothing. */
+  private volatile boolean stopped;
+
   private volatile long nextRefreshMillis;
   private volatile long trailingReadMillis;
 
@@ -98,16 +106,24 @@ final class ConstraintMonitor {
 
   private static synchronized ConstraintMonitor startMonitor(
       SqlIdentity identity, String schemaName, CatalogConnector connector) {
-    return MONITORS.computeIfAbsent(
-        new Schema(identity, schemaName),
-        schema -> {
-          ConstraintMonitor monitor =
-              new ConstraintMonitor(
-                  schema,
-                  findReader(identity).orElseGet(() -> new CatalogReader(identity, connector)));
-          CatalogThread.scheduleTask(monitor.periodicTask, 0);
-          return monitor;
-        });
+    Schema schema = new Schema(identity, schemaName);
+    ConstraintMonitor monitor = MONITORS.get(schema);
+    if (monitor != null) {
+      return monitor;
+    }
+    boolean reserved = MEMORY.tryReserveMonitor(MONITORS.size());
+    Optional<CatalogReader> shared = reserved ? findReader(identity) : Optional.empty();
+    monitor =
+        new ConstraintMonitor(
+            schema, shared.orElseGet(() -> new CatalogReader(identity, connector)));
+    if (reserved) {
+      MONITORS.put(schema, monitor);
+      CatalogThread.scheduleTask(monitor.periodicTask, 0);
+    } else {
+      monitor.stopped = true;
+      SqlCommand.countUnwatched("constraints of a schema past the memory budget");
+    }
+    return monitor;
   }
 
   /** Gives the database's monitors its newest credentials, because passwords rotate. */
@@ -137,7 +153,8 @@ final class ConstraintMonitor {
   /** Has the constraints read again if the budget allows, since another process may change them. */
   void noteWrite(String table) {
     long nowMillis = System.currentTimeMillis();
-    if ((nowMillis >= nextCheckMillis && tryStartCheck())
+    if (stopped
+        || (nowMillis >= nextCheckMillis && tryStartCheck())
         || throttled
         || reader.isMetered()
         || !constraints.byTable().containsKey(table)) {
@@ -210,11 +227,11 @@ final class ConstraintMonitor {
   }
 
   /**
-   * Returns the time of the next read if recent writes started none, or else null. While the query
-   * budget is exhausted, that time is a quota period later, and no report waits for it.
+   * Returns the time of the next read if recent writes started none, or else null. While the
+   * constraints are outdated, that time is a quota period later, and no report waits for it.
    */
   @Nullable Instant findDeferredRead() {
-    if (budgetExhausted) {
+    if (outdated) {
       return Instant.ofEpochMilli(nextRefreshMillis).plus(QUOTA_PERIOD);
     }
     if (throttled) {
@@ -249,7 +266,7 @@ final class ConstraintMonitor {
 
   /** Schedules a read ahead of the next periodic one. Each delays the next by more. */
   void requestRefresh() {
-    if (refreshRequested.compareAndSet(false, true)) {
+    if (!stopped && refreshRequested.compareAndSet(false, true)) {
       CatalogThread.scheduleTask(requestedTask, backoffMillis);
     }
   }
@@ -265,7 +282,7 @@ final class ConstraintMonitor {
     idleIntervalCount = used ? 0 : idleIntervalCount + 1;
     used = false;
     if (idleIntervalCount > MAX_IDLE_INTERVAL_COUNT) {
-      MONITORS.remove(schema);
+      stopMonitor();
       return;
     }
     if (!refreshRequested.get()) {
@@ -276,39 +293,55 @@ final class ConstraintMonitor {
     CatalogThread.scheduleTask(periodicTask, REFRESH_INTERVAL.toMillis());
   }
 
+  private void stopMonitor() {
+    stopped = true;
+    MONITORS.remove(schema);
+    MEMORY.releaseMonitor();
+    MEMORY.releaseValue(lastRead);
+    MEMORY.releaseValue(names);
+    MEMORY.releaseValue(links);
+  }
+
   CatalogReader.Read scheduleRead() {
     return reader.scheduleRead(this);
   }
 
-  void readConstraints(Connection connection) {
+  void readConstraints(CatalogSession session) {
+    if (stopped) {
+      return;
+    }
     try {
       long startNanos = System.nanoTime();
       Set<String> checkedTables = new HashSet<>(uncheckedTables);
       uncheckedTables.removeAll(checkedTables);
-      names = readNames(connection);
-      links = readLinks(connection);
-      constraints = ConstraintReader.readConstraints(connection, schema.identity, schema.name);
+      names = MEMORY.replaceValue(names, readNames(session));
+      links = MEMORY.replaceValue(links, readLinks(session));
+      SchemaConstraints previous = lastRead;
+      lastRead =
+          MEMORY.replaceValue(
+              previous, ConstraintReader.readConstraints(session, schema.identity, schema.name));
+      constraints = lastRead;
       changes.addChanges(
-          lastRead, constraints, table -> announcesReads || checkedTables.contains(table));
+          previous, constraints, table -> announcesReads || checkedTables.contains(table));
       changes.emitChanges();
       if (announcesReads) {
         ConstraintChanges.announceRead(schemaId, startNanos);
       }
-      lastRead = constraints;
-      budgetExhausted = false;
+      outdated = false;
     } catch (Exception | Error failure) {
       noteFailure(failure);
     }
   }
 
   void noteFailure(Throwable failure) {
-    if (failure instanceof CatalogConnector.BudgetExhaustedException
-        && !lastRead.equals(SchemaConstraints.UNKNOWN)) {
-      budgetExhausted = true;
-      constraints = lastRead;
+    boolean overBudget = failure instanceof CatalogConnector.BudgetExhaustedException;
+    outdated =
+        (overBudget || CatalogSession.isLockTimeout(failure))
+            && !lastRead.equals(SchemaConstraints.UNKNOWN);
+    constraints = outdated ? lastRead : SchemaConstraints.UNKNOWN;
+    if (outdated && overBudget) {
       return;
     }
-    constraints = SchemaConstraints.UNKNOWN;
     SqlCommand.countUnwatched(
         "constraints of database "
             + schema.identity.database()
@@ -319,16 +352,16 @@ final class ConstraintMonitor {
     }
   }
 
-  private SchemaNames readNames(Connection connection) {
+  private SchemaNames readNames(CatalogSession session) throws SQLException {
     try {
       return SchemaNamesReader.readNames(
-          connection,
-          schema.identity.dialect(),
+          session,
           schema.resolveName(),
           name ->
               SqlKeys.isIdentifier(name.toLowerCase(Locale.ROOT))
                   || AgentRuntime.getProcessRedactor().mayRedactField(name));
     } catch (SQLException refusal) {
+      SqlEndpoint.throwIfTransient(refusal);
       SqlCommand.countUnwatched(
           "column names of database "
               + schema.identity.database()
@@ -338,10 +371,11 @@ final class ConstraintMonitor {
     }
   }
 
-  private TableLinks readLinks(Connection connection) {
+  private TableLinks readLinks(CatalogSession session) throws SQLException {
     try {
-      return TableLinks.readLinks(connection, schema.identity.dialect(), schema.resolveName());
+      return TableLinks.readLinks(session, schema.resolveName());
     } catch (SQLException refusal) {
+      SqlEndpoint.throwIfTransient(refusal);
       SqlCommand.countUnwatched(
           "views and partitions of database "
               + schema.identity.database()

@@ -4,7 +4,6 @@ import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.hook.unsupported.UnhookedUse;
 import io.raceproof.agent.sql.CatalogThread;
 import io.raceproof.agent.weave.Advice;
-import io.raceproof.agent.weave.HostException;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Operation;
@@ -82,30 +81,19 @@ final class DriverAdvice {
       new UnhookedUse("jdbc-url", "connection with an unsupported URL form").countUse();
       return connection;
     }
+    Templates.preloadParser();
+    Session session;
     if (AgentRuntime.getBackend().isReplay()) {
-      new SessionProbe(connection, url, null).probeNow();
-      return connection;
+      session = new Session(connection, url, null);
+      session.setServer(SessionProbe.describeServer(connection, url));
+    } else {
+      CatalogAccount account = CatalogAccount.getAccount(url, text, properties);
+      account.noteServiceLogin(new CatalogLogin(driver, text, properties));
+      session = new Session(connection, url, account);
     }
-    CatalogAccount account = CatalogAccount.getAccount(url, text, properties);
-    account.noteServiceLogin(new CatalogLogin(driver, text, properties));
-    SessionProbe probe = new SessionProbe(connection, url, account);
-    if (account.isStalled()) {
-      probe.probeAtFirstUse();
-    } else if (!probe.tryProbeAtLogin(LoginTimeout.findMillis(url, properties))) {
-      account.markStalled();
-      return replaceConnection(driver, text, properties);
-    }
+    InterceptionAdvice.addHandler(connection, new ConnectionHandler(session));
+    session.probeServer(LoginTimeout.findMillis(url, properties));
     return connection;
-  }
-
-  /** The agent's probe has cost the service its connection. */
-  private static Connection replaceConnection(
-      Driver driver, String text, @Nullable Properties properties) {
-    try {
-      return driver.connect(text, properties);
-    } catch (SQLException failure) {
-      throw new HostException(failure);
-    }
   }
 
   @Advice.Recover(

@@ -86,12 +86,6 @@ final class DriverCall {
     }
   }
 
-  /** Makes {@code failure} the call's outcome, as if the driver had thrown it, and returns it. */
-  Throwable failWith(Throwable failure) {
-    thrown = failure;
-    return failure;
-  }
-
   /**
    * Returns the advice's result after a handler threw {@code failure}. The application gets the
    * driver's outcome, and the driver never runs twice.

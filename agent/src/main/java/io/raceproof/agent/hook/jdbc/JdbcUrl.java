@@ -81,6 +81,10 @@ record JdbcUrl(String product, String host, int port, String database, String qu
                 Comparator.comparing((String text) -> text.contains(":"))
                     .thenComparing(Comparator.naturalOrder()))
             .orElseThrow();
+    return createIdentity(address);
+  }
+
+  SqlIdentity createIdentity(String address) {
     return new SqlIdentity(
         product.equals("postgresql") ? SqlDialect.POSTGRESQL : SqlDialect.MYSQL,
         address + ":" + port,

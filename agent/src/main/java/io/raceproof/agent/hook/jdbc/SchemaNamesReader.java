@@ -2,19 +2,17 @@ package io.raceproof.agent.hook.jdbc;
 
 import io.raceproof.redaction.SiblingNames;
 import io.raceproof.redaction.sql.SchemaNames;
+import io.raceproof.stores.sql.model.CatalogSession;
 import io.raceproof.stores.sql.model.SqlDialect;
-import java.sql.Connection;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Predicate;
 
 /** Reads {@link SchemaNames} from a server's catalog. */
 final class SchemaNamesReader {
-  private static final int QUERY_TIMEOUT_SECONDS = 30;
 
   // Each query returns whether the owner is a table, the owner, a name and its position from 1.
   // An invisible column, which takes no positional value, has a null name.
@@ -50,36 +48,32 @@ final class SchemaNamesReader {
    * Reads the catalog of {@code schema}, and keeps labels, their values, and the names that {@code
    * filter} accepts.
    */
-  static SchemaNames readNames(
-      Connection connection, SqlDialect dialect, String schema, Predicate<String> filter)
+  static SchemaNames readNames(CatalogSession session, String schema, Predicate<String> filter)
       throws SQLException {
     Map<String, Map<Integer, String>> tables = new HashMap<>();
     Map<String, Map<Integer, String>> routines = new HashMap<>();
-    try (PreparedStatement statement =
-        connection.prepareStatement(dialect == SqlDialect.MYSQL ? MYSQL_QUERY : POSTGRESQL_QUERY)) {
-      statement.setQueryTimeout(QUERY_TIMEOUT_SECONDS);
-      statement.setString(1, schema);
-      if (dialect == SqlDialect.MYSQL) {
-        statement.setString(2, schema);
-      }
-      int index = 0;
-      for (ResultSet rows = statement.executeQuery(); rows.next(); ) {
-        Map<Integer, String> names =
-            (rows.getBoolean(1) ? tables : routines)
-                .computeIfAbsent(
-                    rows.getString(2).toLowerCase(Locale.ROOT), unused -> new HashMap<>());
-        String name = rows.getString(3);
-        index = rows.getInt(4) == 1 ? 0 : index;
-        if (name != null
-            && (filter.test(name)
-                || SiblingNames.isLabelField(name)
-                || SiblingNames.isValueField(name))) {
-          names.put(index, name);
-        }
-        index += name == null ? 0 : 1;
-      }
-    }
+    boolean mysql = session.getDialect() == SqlDialect.MYSQL;
+    int[] index = {0};
+    session.readRows(
+        mysql ? MYSQL_QUERY : POSTGRESQL_QUERY,
+        mysql ? List.of(schema, schema) : List.of(schema),
+        rows -> {
+          Map<Integer, String> names =
+              (rows.getBoolean(1) ? tables : routines)
+                  .computeIfAbsent(
+                      rows.getString(2).toLowerCase(Locale.ROOT), unused -> new HashMap<>());
+          String name = rows.getString(3);
+          index[0] = rows.getInt(4) == 1 ? 0 : index[0];
+          if (name != null
+              && (filter.test(name)
+                  || SiblingNames.isLabelField(name)
+                  || SiblingNames.isValueField(name))) {
+            names.put(index[0], name);
+          }
+          index[0] += name == null ? 0 : 1;
+        });
     routines.values().removeIf(Map::isEmpty);
+    tables.replaceAll((table, names) -> Map.copyOf(names));
     return new SchemaNames(tables, routines);
   }
 }

@@ -10,7 +10,6 @@ import io.raceproof.stores.sql.model.SqlTemplate;
 import io.raceproof.stores.sql.model.StatementModel;
 import io.raceproof.stores.sql.model.TableScan;
 import java.lang.ref.WeakReference;
-import java.net.UnknownHostException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -35,14 +34,24 @@ final class Session {
   private static final Pattern USE = Pattern.compile("(?i)use `?([^` ]+)`?");
 
   private final WeakReference<Connection> connectionReference;
-  private final @Nullable CatalogConnector connector;
+  private final @Nullable CatalogAccount connector;
   private boolean schemaChanged;
-  private final SqlEndpoint endpoint;
+  private @Nullable ServerMonitor pendingMonitor;
+
+  // While these are null, each command leaves a gap instead of an event.
+  private @Nullable ServerDescription description;
+  private @Nullable SqlEndpoint endpoint;
 
   /** The URL's address, and the current database. */
   private SqlIdentity identity;
 
   private SqlSession.Server server;
+  private boolean schemaAssigned;
+  private boolean isolationAssigned;
+
+  /** Whether the next or the open transaction has an isolation level of its own. */
+  private boolean nextIsolationAssigned;
+
   private boolean snapshotByDefault;
   private boolean snapshotReads;
   private boolean explicitlyBegun;
@@ -52,36 +61,60 @@ final class Session {
 
   private @Nullable Transaction transaction;
 
-  /**
-   * {@code connector} opens another connection like this one; null if constraints are not recorded.
-   * With {@code knownServer}, no query is sent.
-   */
-  Session(
-      Connection connection,
-      JdbcUrl url,
-      @Nullable CatalogConnector connector,
-      SqlSession.@Nullable Server knownServer)
-      throws SQLException, UnknownHostException {
-    Templates.preloadParser();
+  /** {@code account} is null in a sandbox, where constraints are not recorded. */
+  Session(Connection connection, JdbcUrl url, @Nullable CatalogAccount account) {
     connectionReference = new WeakReference<>(connection);
-    identity = url.resolveIdentity();
-    endpoint = SqlEndpoint.of(identity);
-    server = knownServer != null ? knownServer : ServerProbe.probeServer(connection, url);
-    snapshotByDefault =
-        server.settings().stream().anyMatch(setting -> usesSnapshot(setting.value()));
-    snapshotReads = snapshotByDefault;
-    this.connector = connector;
+    connector = account;
+    identity = url.createIdentity(url.host());
+    server = new SqlSession.Server(url.host(), url.product(), "", List.of(), 0);
+  }
+
+  /** A new connection may follow a failover, or a change of the server's defaults. */
+  void probeServer(int loginTimeoutMillis) {
     if (connector != null) {
-      if (knownServer == null) {
-        endpoint.refreshTarget(connection);
-      }
-      ConstraintMonitor.updateConnector(identity, connector);
-      var unused = ConstraintMonitor.getMonitor(identity, server.schema(), connector);
+      pendingMonitor = connector.getServerMonitor();
+      pendingMonitor.requestProbe();
+      pendingMonitor.awaitFirstProbe(loginTimeoutMillis);
+      updateServer();
     }
   }
 
-  SqlSession.Server getServer() {
-    return server;
+  /**
+   * Follows the monitor's answers until the probe that ran at this connection's login has ended.
+   */
+  private void updateServer() {
+    ServerMonitor monitor = pendingMonitor;
+    if (monitor == null) {
+      return;
+    }
+    boolean settled = !monitor.isProbing();
+    ServerDescription latest = monitor.getDescription();
+    if (latest == null) {
+      monitor.requestProbe();
+      return;
+    }
+    if (!latest.equals(description)) {
+      setServer(latest);
+    }
+    pendingMonitor = settled ? null : monitor;
+  }
+
+  /** Keeps the database, the schema and the isolation level that the service has chosen. */
+  void setServer(ServerDescription replacement) {
+    description = replacement;
+    identity = replacement.address().withDatabase(identity.database());
+    endpoint = SqlEndpoint.of(replacement.address());
+    server =
+        schemaAssigned ? replacement.server().withSchema(server.schema()) : replacement.server();
+    if (!isolationAssigned) {
+      snapshotByDefault =
+          server.settings().stream().anyMatch(setting -> usesSnapshot(setting.value()));
+      snapshotReads = nextIsolationAssigned ? snapshotReads : snapshotByDefault;
+    }
+    if (connector != null) {
+      ConstraintMonitor.updateConnector(identity, connector);
+      var unused = ConstraintMonitor.getMonitor(identity, replacement.server().schema(), connector);
+    }
   }
 
   boolean isApplicationSql(String sql) {
@@ -95,6 +128,7 @@ final class Session {
   /** Notes a successful call of the connection's method {@code setterName}. */
   void noteSetting(String setterName, @Nullable Object value) {
     if (value instanceof Integer level) {
+      isolationAssigned = true;
       snapshotByDefault =
           level >= Connection.TRANSACTION_REPEATABLE_READ
               && usesSnapshot(
@@ -105,6 +139,7 @@ final class Session {
         && identity.dialect() == SqlDialect.MYSQL) {
       identity = identity.withDatabase(database);
     } else if (value instanceof String schema && setterName.equals("setSchema")) {
+      schemaAssigned = true;
       server = server.withSchema(schema);
     }
   }
@@ -116,6 +151,7 @@ final class Session {
 
   @Nullable Object executeStatements(
       List<SqlStatement> statements, Statement source, DriverCall call) throws Throwable {
+    updateServer();
     String template = statements.get(0).template();
     return switch (Templates.getModel(statements.get(0)).kind()) {
       case COMMIT -> endTransaction(Kind.COMMIT, call);
@@ -199,7 +235,7 @@ final class Session {
     if (transaction != null && commitsEachStatement()) {
       transaction.endTransaction(false);
       transaction = null;
-      snapshotReads = snapshotByDefault;
+      resetIsolation();
     }
   }
 
@@ -208,7 +244,7 @@ final class Session {
     SqlCommand command = createCommand(kind);
     transaction = null;
     explicitlyBegun = false;
-    snapshotReads = snapshotByDefault;
+    resetIsolation();
     if (ended == null) {
       return call.invokeDriver();
     }
@@ -286,14 +322,14 @@ final class Session {
 
   /** Has the constraints read again, once this connection's change of the schema is committed. */
   private void refreshConstraints() {
-    if (schemaChanged && transaction == null && connector != null) {
+    if (schemaChanged && transaction == null && connector != null && endpoint != null) {
       schemaChanged = false;
       ConstraintMonitor.getMonitor(identity, server.schema(), connector).requestRefresh();
     }
   }
 
   private WrittenTables noteWrites(List<SqlStatement> statements) {
-    if (connector == null) {
+    if (connector == null || endpoint == null) {
       return createTables(Map.of());
     }
     Map<String, ConstraintMonitor> monitors = new HashMap<>();
@@ -343,25 +379,37 @@ final class Session {
   }
 
   private SqlCommand createCommand(Kind kind, WrittenTables tables) {
+    long transactionId = transaction == null ? 0 : transaction.getId();
+    if (endpoint == null) {
+      return new SqlCommand(
+          new SqlContent.Header(
+              identity, new SqlSession(server, transactionId, snapshotReads), kind, tables, true));
+    }
     SqlEndpoint.Target target = endpoint.getTarget();
     return new SqlCommand(
-        identity.equals(endpoint.getAddress())
-            ? target.identity()
-            : target.identity().withDatabase(identity.database()),
-        new SqlSession(
-            server.withRoute(target.route()),
-            transaction == null ? 0 : transaction.getId(),
-            snapshotReads),
-        kind,
-        tables);
+        new SqlContent.Header(
+            identity.equals(endpoint.getAddress())
+                ? target.identity()
+                : target.identity().withDatabase(identity.database()),
+            new SqlSession(server.withRoute(target.route()), transactionId, snapshotReads),
+            kind,
+            tables,
+            false));
+  }
+
+  private void resetIsolation() {
+    snapshotReads = snapshotByDefault;
+    nextIsolationAssigned = false;
   }
 
   private void noteIsolationClause(String template) {
     Matcher clause = ISOLATION_CLAUSE.matcher(template);
     if (clause.find()) {
       snapshotReads = usesSnapshot(clause.group(1));
+      nextIsolationAssigned = true;
       if (template.toLowerCase(Locale.ROOT).startsWith("set session")) {
         snapshotByDefault = snapshotReads;
+        isolationAssigned = true;
       }
     }
   }

@@ -55,8 +55,8 @@ final class SqlCommand {
 
   private final SqlContent.Header header;
 
-  SqlCommand(SqlIdentity identity, SqlSession session, SqlRequest.Kind kind, WrittenTables tables) {
-    header = new SqlContent.Header(identity, session, kind, tables);
+  SqlCommand(SqlContent.Header header) {
+    this.header = header;
   }
 
   static void countUnwatched(String description) {
@@ -122,10 +122,12 @@ final class SqlCommand {
   private SqlCommand createStep(SqlRequest.Kind kind, long transactionId) {
     SqlSession session = header.session();
     return new SqlCommand(
-        header.identity(),
-        new SqlSession(session.server(), transactionId, session.snapshotReads()),
-        kind,
-        header.tables());
+        new SqlContent.Header(
+            header.identity(),
+            new SqlSession(session.server(), transactionId, session.snapshotReads()),
+            kind,
+            header.tables(),
+            header.storeUnknown()));
   }
 
   @Nullable Object executeStatements(

@@ -84,6 +84,11 @@ record SqlContent(
     return total;
   }
 
+  @Override
+  public boolean isStoreUnknown() {
+    return header.storeUnknown;
+  }
+
   static long estimateBytes(Execution execution) {
     long total = BYTES_PER_EXECUTION + estimateBytes(execution.statement());
     for (List<SqlValue> row : execution.result().rows()) {
@@ -116,7 +121,11 @@ record SqlContent(
 
   /** Where, and in which transaction, a command executes. */
   record Header(
-      SqlIdentity identity, SqlSession session, SqlRequest.Kind kind, WrittenTables tables) {
+      SqlIdentity identity,
+      SqlSession session,
+      SqlRequest.Kind kind,
+      WrittenTables tables,
+      boolean storeUnknown) {
     /** A write to a table without transactions takes effect at once. */
     SqlRequest.Kind getEffectiveKind() {
       SchemaConstraints constraints =

@@ -1,5 +1,6 @@
 package io.raceproof.agent.hook.jdbc;
 
+import io.raceproof.stores.sql.model.CatalogSession;
 import io.raceproof.stores.sql.model.SqlIdentity;
 import io.raceproof.stores.sql.model.SqlRoute;
 import java.sql.Connection;
@@ -7,6 +8,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 
 /**
  * The identity of the database behind one URL. All connections to the URL share it, because those
@@ -17,6 +19,9 @@ final class SqlEndpoint {
   private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
   private static final Duration REFUSAL_BACKOFF = Duration.ofMinutes(1);
   private static final Map<SqlIdentity, SqlEndpoint> ENDPOINTS = new ConcurrentHashMap<>();
+
+  /** A lost connection, a rollback, exhausted resources, or a canceled statement. */
+  private static final Pattern TRANSIENT_STATE = Pattern.compile("(08|40|53|57|70)...");
 
   private final SqlIdentity address;
   private volatile Target target;
@@ -37,6 +42,14 @@ final class SqlEndpoint {
     return ENDPOINTS.computeIfAbsent(address, SqlEndpoint::new);
   }
 
+  /** Returns only if {@code failure} may mean that the server never answers such a query. */
+  static void throwIfTransient(SQLException failure) throws SQLException {
+    if (CatalogSession.isLockTimeout(failure)
+        || TRANSIENT_STATE.matcher(String.valueOf(failure.getSQLState())).matches()) {
+      throw failure;
+    }
+  }
+
   /** Returns the IP address, port and database of the URL. */
   SqlIdentity getAddress() {
     return address;
@@ -47,7 +60,8 @@ final class SqlEndpoint {
   }
 
   /**
-   * Asks the server for its identity, unless that was just done. {@code connection} must be new.
+   * Asks the server for its identity, unless that was just done. {@code connection} must be the
+   * agent's own, and new.
    */
   void refreshTarget(Connection connection) throws SQLException {
     long nowMillis = System.currentTimeMillis();
@@ -59,6 +73,7 @@ final class SqlEndpoint {
         if (connection.isClosed()) {
           throw refusal;
         }
+        throwIfTransient(refusal);
         nextProbeMillis = nowMillis + REFUSAL_BACKOFF.toMillis();
         SqlCommand.countUnwatched(
             "identity of " + address.server() + ": SQLSTATE " + refusal.getSQLState());

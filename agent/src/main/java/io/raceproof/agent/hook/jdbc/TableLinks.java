@@ -1,13 +1,12 @@
 package io.raceproof.agent.hook.jdbc;
 
+import io.raceproof.stores.sql.model.CatalogSession;
 import io.raceproof.stores.sql.model.SqlDialect;
-import java.sql.Connection;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
@@ -26,7 +25,6 @@ record TableLinks(
     Map<String, Set<String>> tablesByView,
     Set<String> cascadingTables) {
   static final TableLinks NONE = new TableLinks(Map.of(), Map.of(), Set.of());
-  private static final int QUERY_TIMEOUT_SECONDS = 30;
 
   // Each query returns a kind, a relation, and a linked table or a view's definition.
   private static final String POSTGRESQL_QUERY =
@@ -57,23 +55,17 @@ record TableLinks(
       Pattern.compile("(?:from|join) \\(*`[^`]+`\\.`([^`]+)`");
 
   /** Reads the links of the MySQL database {@code schema}, or of all PostgreSQL schemas. */
-  static TableLinks readLinks(Connection connection, SqlDialect dialect, String schema)
-      throws SQLException {
+  static TableLinks readLinks(CatalogSession session, String schema) throws SQLException {
     TableLinks links = new TableLinks(new HashMap<>(), new HashMap<>(), new HashSet<>());
-    try (PreparedStatement statement =
-        connection.prepareStatement(dialect == SqlDialect.MYSQL ? MYSQL_QUERY : POSTGRESQL_QUERY)) {
-      statement.setQueryTimeout(QUERY_TIMEOUT_SECONDS);
-      if (dialect == SqlDialect.MYSQL) {
-        statement.setString(1, schema);
-        statement.setString(2, schema);
-      }
-      for (ResultSet rows = statement.executeQuery(); rows.next(); ) {
-        links.addLink(
-            rows.getString(1),
-            rows.getString(2).toLowerCase(Locale.ROOT),
-            String.valueOf(rows.getString(3)).toLowerCase(Locale.ROOT));
-      }
-    }
+    boolean mysql = session.getDialect() == SqlDialect.MYSQL;
+    session.readRows(
+        mysql ? MYSQL_QUERY : POSTGRESQL_QUERY,
+        mysql ? List.of(schema, schema) : List.of(),
+        rows ->
+            links.addLink(
+                rows.getString(1),
+                rows.getString(2).toLowerCase(Locale.ROOT),
+                String.valueOf(rows.getString(3)).toLowerCase(Locale.ROOT)));
     return links;
   }
 

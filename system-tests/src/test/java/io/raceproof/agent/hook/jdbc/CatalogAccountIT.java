@@ -14,7 +14,6 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Instant;
-import java.util.List;
 import java.util.Properties;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,9 +34,9 @@ class CatalogAccountIT {
       String url = LocalServers.startDatabase(stores, product);
       administer(url, createUser + " 3");
       try (Connection first = DriverManager.getConnection(url, "shop", "first");
-          Connection second = DriverManager.getConnection(url, "shop", "first")) {
+          Connection ignored = DriverManager.getConnection(url, "shop", "first")) {
         assertThat(AccountLimits.probeLimits(first, JdbcUrl.parseUrl(url)).freeSlotCount()).isOne();
-        assertThatThrownBy(noteLogin(url, second)::acquireConnection)
+        assertThatThrownBy(noteLogin(url)::acquireConnection)
             .isInstanceOf(LoginDeferredException.class);
       }
     }
@@ -49,14 +48,14 @@ class CatalogAccountIT {
       String url = LocalServers.startDatabase(stores, "mariadb");
       administer(url, "SET GLOBAL max_password_errors = 1");
       administer(url, "GRANT ALL ON shop.* TO shop IDENTIFIED BY 'first'");
-      try (Connection pooled = DriverManager.getConnection(url, "shop", "first")) {
-        CatalogAccount account = noteLogin(url, pooled);
+      try (Connection ignored = DriverManager.getConnection(url, "shop", "first")) {
+        CatalogAccount account = noteLogin(url);
         account.releaseConnection(account.acquireConnection());
         administer(url, "ALTER USER shop IDENTIFIED BY 'second'");
 
-        try (Connection catalog = account.acquireConnection()) {
-          assertThat(catalog.isValid(60)).isTrue();
-        }
+        Connection catalog = account.acquireConnection();
+        assertThat(catalog.isValid(60)).isTrue();
+        account.releaseConnection(catalog);
       }
     }
   }
@@ -90,8 +89,8 @@ class CatalogAccountIT {
       administer(
           url,
           "GRANT ALL ON shop.* TO shop IDENTIFIED BY 'first' WITH MAX_QUERIES_PER_HOUR " + quota);
-      try (Connection pooled = DriverManager.getConnection(url, "shop", "first")) {
-        CatalogAccount account = noteLogin(url, pooled);
+      try (Connection ignored = DriverManager.getConnection(url, "shop", "first")) {
+        CatalogAccount account = noteLogin(url);
         for (int index = 0; index < readCount; index++) {
           account.releaseConnection(account.acquireConnection());
         }
@@ -108,13 +107,18 @@ class CatalogAccountIT {
       administer(url, "CREATE TABLE wallets (id int PRIMARY KEY)");
       administer(
           url, "GRANT ALL ON shop.* TO shop IDENTIFIED BY 'first' WITH MAX_QUERIES_PER_HOUR 5000");
-      try (Connection pooled = DriverManager.getConnection(url, "shop", "first")) {
+      try (Connection ignored = DriverManager.getConnection(url, "shop", "first")) {
         for (int index = 0; index < 9; index++) {
-          noteLogin(url, pooled).setProbedServer(new SqlSession.Server("", "", "", List.of(), 0));
+          CatalogAccount account = noteLogin(url);
+          try {
+            account.releaseConnection(account.acquireProbeConnection(false));
+          } catch (LoginDeferredException overBudget) {
+            break;
+          }
         }
         ConstraintMonitor monitor =
             ConstraintMonitor.getMonitor(
-                JdbcUrl.parseUrl(url).resolveIdentity(), "", noteLogin(url, pooled));
+                JdbcUrl.parseUrl(url).resolveIdentity(), "", noteLogin(url));
         for (int index = 0; index < 2; index++) {
           monitor.scheduleRead().completion().join();
         }
@@ -125,13 +129,13 @@ class CatalogAccountIT {
     }
   }
 
-  private static CatalogAccount noteLogin(String url, Connection connection) throws SQLException {
+  private static CatalogAccount noteLogin(String url) throws SQLException {
     Properties properties = new Properties();
     properties.setProperty("user", "shop");
     properties.setProperty("password", "first");
     CatalogAccount account = CatalogAccount.getAccount(JdbcUrl.parseUrl(url), url, properties);
     account.noteServiceLogin(new CatalogLogin(DriverManager.getDriver(url), url, properties));
-    account.probeAccount(connection);
+    account.releaseConnection(account.acquireProbeConnection(true));
     return account;
   }
 

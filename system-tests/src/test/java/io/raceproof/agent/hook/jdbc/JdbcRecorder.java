@@ -57,14 +57,7 @@ public final class JdbcRecorder implements Backend {
   public static Connection openConnection(String url, String reportedUrl)
       throws SQLException, IOException {
     Connection connection = DriverManager.getConnection(url, SqlSession.SANDBOX_USER, "");
-    try {
-      DriverAdvice.addConnection(DriverManager.getDriver(url), reportedUrl, null, connection);
-    } catch (HostException refusedReplacement) {
-      // The advice had no credentials with which to replace a connection whose probe timed out.
-    }
-    if (connection.isClosed()) {
-      return openConnection(url, reportedUrl);
-    }
+    DriverAdvice.addConnection(DriverManager.getDriver(url), reportedUrl, null, connection);
     return (Connection) interceptCalls(connection, Connection.class);
   }
 

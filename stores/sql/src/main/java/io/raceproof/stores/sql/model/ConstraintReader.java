@@ -5,11 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.config.Glob;
 import java.sql.Connection;
-import java.sql.DatabaseMetaData;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -29,7 +25,6 @@ import java.util.stream.Stream;
  * compared with a sandbox's.
  */
 public final class ConstraintReader {
-  private static final int QUERY_TIMEOUT_SECONDS = 30;
   private static final int MAX_DEFINITION_LENGTH = 100;
   private static final int MYSQL_UNKNOWN_TABLE = 1109;
 
@@ -154,26 +149,32 @@ public final class ConstraintReader {
   private static final Pattern MARIADB_WITH_TRIGGER_NAMES =
       Pattern.compile("\\b(10\\.11|1[1-9]\\.\\d+)\\.\\d+-MariaDB");
 
-  private final Connection connection;
+  private final CatalogSession session;
   private final SqlDialect dialect;
   private final String schema;
   private final Map<String, Set<String>> descriptions = new TreeMap<>();
 
   private final Map<String, Set<String>> triggerWords = new TreeMap<>();
 
-  private ConstraintReader(Connection connection, SqlDialect dialect, String schema) {
-    this.connection = connection;
-    this.dialect = dialect;
+  private ConstraintReader(CatalogSession session, String schema) {
+    this.session = session;
+    dialect = session.getDialect();
     this.schema = schema;
+  }
+
+  /** Reads the constraints of a private server. */
+  public static SchemaConstraints readConstraints(
+      Connection connection, SqlIdentity identity, String schema) throws SQLException {
+    return readConstraints(
+        CatalogSession.forPrivateServer(connection, identity.dialect()), identity, schema);
   }
 
   /** On PostgreSQL, covers {@code schema} and the search path; on MySQL, the whole database. */
   public static SchemaConstraints readConstraints(
-      Connection connection, SqlIdentity identity, String schema) throws SQLException {
+      CatalogSession session, SqlIdentity identity, String schema) throws SQLException {
     boolean postgresql = identity.dialect() == SqlDialect.POSTGRESQL;
     ConstraintReader reader =
-        new ConstraintReader(
-            connection, identity.dialect(), postgresql ? schema : identity.database());
+        new ConstraintReader(session, postgresql ? schema : identity.database());
     if (postgresql) {
       reader.addDescriptions(POSTGRESQL_QUERY);
       reader.mergePartitions();
@@ -209,19 +210,19 @@ public final class ConstraintReader {
   private void mergePartitions() throws SQLException {
     Map<String, List<String>> leavesByRoot = new TreeMap<>();
     Set<String> partitions = new TreeSet<>();
-    try (PreparedStatement statement = connection.prepareStatement(POSTGRESQL_CHILD_QUERY)) {
-      statement.setQueryTimeout(QUERY_TIMEOUT_SECONDS);
-      for (ResultSet rows = statement.executeQuery(); rows.next(); ) {
-        if (rows.getBoolean(3)) {
-          partitions.add(rows.getString(2));
-        }
-        if (rows.getBoolean(4)) {
-          leavesByRoot
-              .computeIfAbsent(rows.getString(1), unused -> new ArrayList<>())
-              .add(rows.getString(2));
-        }
-      }
-    }
+    session.readRows(
+        POSTGRESQL_CHILD_QUERY,
+        List.of(),
+        rows -> {
+          if (rows.getBoolean(3)) {
+            partitions.add(rows.getString(2));
+          }
+          if (rows.getBoolean(4)) {
+            leavesByRoot
+                .computeIfAbsent(rows.getString(1), unused -> new ArrayList<>())
+                .add(rows.getString(2));
+          }
+        });
     leavesByRoot.keySet().retainAll(descriptions.keySet());
     leavesByRoot.forEach(
         (root, leaves) -> {
@@ -281,18 +282,17 @@ public final class ConstraintReader {
    * names.
    */
   private void addHiddenTriggers() throws SQLException {
-    DatabaseMetaData server = connection.getMetaData();
-    boolean listsNames =
-        MARIADB_WITH_TRIGGER_NAMES.matcher(server.getDatabaseProductVersion()).find();
+    boolean listsNames = MARIADB_WITH_TRIGGER_NAMES.matcher(session.getProductVersion()).find();
     Set<String> grantedTables = new TreeSet<>();
-    try (Statement statement = connection.createStatement()) {
-      for (ResultSet rows = statement.executeQuery("SHOW GRANTS"); rows.next(); ) {
-        Matcher grant = TRIGGER_GRANT.matcher(rows.getString(1).replaceAll("[`\"\\\\]", ""));
-        if (grant.lookingAt() && new Glob(grant.group(1).replace('%', '*')).matches(schema)) {
-          grantedTables.add(grant.group(2).toLowerCase(Locale.ROOT));
-        }
-      }
-    }
+    session.readRows(
+        "SHOW GRANTS",
+        List.of(),
+        rows -> {
+          Matcher grant = TRIGGER_GRANT.matcher(rows.getString(1).replaceAll("[`\"\\\\]", ""));
+          if (grant.lookingAt() && new Glob(grant.group(1).replace('%', '*')).matches(schema)) {
+            grantedTables.add(grant.group(2).toLowerCase(Locale.ROOT));
+          }
+        });
     descriptions.forEach(
         (table, own) -> {
           boolean listed =
@@ -313,10 +313,7 @@ public final class ConstraintReader {
       addDescriptions(query);
     }
     try {
-      addDescriptions(
-          connection.getMetaData().getDatabaseProductVersion().contains("MariaDB")
-              ? MARIADB_CHECK_QUERY
-              : MYSQL_CHECK_QUERY);
+      addDescriptions(session.isMariadb() ? MARIADB_CHECK_QUERY : MYSQL_CHECK_QUERY);
     } catch (SQLException e) {
       // Before 8.0.16, MySQL neither lists nor enforces checks.
       if (e.getErrorCode() != MYSQL_UNKNOWN_TABLE) {
@@ -326,31 +323,30 @@ public final class ConstraintReader {
   }
 
   private void addDescriptions(String query) throws SQLException {
-    try (PreparedStatement statement = connection.prepareStatement(query)) {
-      statement.setQueryTimeout(QUERY_TIMEOUT_SECONDS);
-      statement.setString(1, schema);
-      for (ResultSet rows = statement.executeQuery(); rows.next(); ) {
-        String table = rows.getString(1).toLowerCase(Locale.ROOT);
-        Set<String> own = getDescriptions(table);
-        if (!rows.getString(2).isEmpty()) {
-          String description =
-              rows.getString(2)
-                  + " ("
-                  + normalizeDefinition(requireNonNullElse(rows.getString(3), ""))
-                  + ")";
-          own.add(description);
-          // The body is a description of its own, because MariaDB hides it from some users.
-          String body = requireNonNullElse(rows.getString(4), "");
-          if (!body.isEmpty()) {
-            triggerWords
-                .computeIfAbsent(table, unused -> new TreeSet<>())
-                .addAll(List.of(body.toLowerCase(Locale.ROOT).split("\\W+", -1)));
-            String code = SqlTemplate.of(body, dialect).bindParameters(List.of()).toString();
-            own.add(description + " with body " + computeDigest(normalizeDefinition(code)));
+    session.readRows(
+        query,
+        List.of(schema),
+        rows -> {
+          String table = rows.getString(1).toLowerCase(Locale.ROOT);
+          Set<String> own = getDescriptions(table);
+          if (!rows.getString(2).isEmpty()) {
+            String description =
+                rows.getString(2)
+                    + " ("
+                    + normalizeDefinition(requireNonNullElse(rows.getString(3), ""))
+                    + ")";
+            own.add(description);
+            // The body is a description of its own, because MariaDB hides it from some users.
+            String body = requireNonNullElse(rows.getString(4), "");
+            if (!body.isEmpty()) {
+              triggerWords
+                  .computeIfAbsent(table, unused -> new TreeSet<>())
+                  .addAll(List.of(body.toLowerCase(Locale.ROOT).split("\\W+", -1)));
+              String code = SqlTemplate.of(body, dialect).bindParameters(List.of()).toString();
+              own.add(description + " with body " + computeDigest(normalizeDefinition(code)));
+            }
           }
-        }
-      }
-    }
+        });
   }
 
   private static String normalizeDefinition(String definition) {
