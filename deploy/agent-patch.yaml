@@ -11,6 +11,7 @@ spec:
         - name: raceproof-agent
           image: raceproof:0.1.0
           command: [cp, /opt/raceproof/agent/target/raceproof-agent.jar, /agent]
+          resources: {requests: {cpu: 100m, memory: 64Mi}, limits: {cpu: 100m, memory: 64Mi}}
           volumeMounts: [{name: raceproof-agent, mountPath: /agent}]
       containers:
         - name: app

@@ -15,42 +15,72 @@ spec:
   variables:
     - name: defaultName
       expression: object.metadata.?annotations[?"kubectl.kubernetes.io/default-container"].orValue(object.spec.containers[0].name)
+    - name: index
+      expression: object.spec.containers.map(container, container.name).indexOf(variables.defaultName)
     - name: target
-      expression: object.spec.containers.filter(container, container.name == variables.defaultName)[0]
+      expression: object.spec.containers[variables.index]
+    - name: path
+      expression: '"/spec/containers/" + string(variables.index)'
+    - name: envNames
+      expression: variables.target.?env.orValue([]).map(variable, variable.name)
+    # Of several variables with one name, the last counts.
     - name: options
-      expression: variables.target.?env.orValue([]).filter(variable, variable.name == "JAVA_TOOL_OPTIONS")
+      expression: >-
+        "JAVA_TOOL_OPTIONS" in variables.envNames ? variables.target.env[variables.envNames.lastIndexOf("JAVA_TOOL_OPTIONS")] : {}
+    - name: values
+      expression: >-
+        {"JAVA_TOOL_OPTIONS": ("-javaagent:/raceproof/agent/raceproof-agent.jar " + variables.options.?value.orValue("")).trim(),
+         "RACEPROOF_SERVICE": string(object.metadata.labels["raceproof.io/service"]),
+         "RACEPROOF_IMAGE": string(variables.target.image),
+         "RACEPROOF_CREDENTIALS": "/raceproof/credentials",
+         "RACEPROOF_COLLECTORS": "{{ include "raceproof.controllers" (dict "root" . "port" .Values.dataPort "withIds" false) }}"}
+    # The pod has the agent already, or the changes would make it invalid.
+    - name: skipped
+      expression: >-
+        has(variables.options.valueFrom)
+        || variables.options.?value.orValue("").contains("raceproof-agent.jar")
+        || (object.spec.containers + object.spec.?initContainers.orValue([])).exists(container, container.name == "raceproof-agent")
+        || object.spec.?volumes.orValue([]).exists(volume, volume.name in ["raceproof-agent", "raceproof-credentials"])
+        || (variables.target.?volumeMounts.orValue([]).map(mount, mount.mountPath)
+            + variables.target.?volumeDevices.orValue([]).map(device, device.devicePath))
+          .exists(path, path.matches("^/raceproof(/agent|/credentials)?/?$"))
+        || object.spec.?os.name.orValue("linux") != "linux"
+        || object.metadata.?annotations[?"kubernetes.io/config.mirror"].hasValue()
+  # One mutation, because a failed one is skipped alone. With the container's own resources, the init container meets the
+  # same quotas and limit ranges, and changes neither the pod's total nor its class.
   mutations:
-    # A JAVA_TOOL_OPTIONS with valueFrom has no value, so the policy fails and leaves that pod unchanged.
-    - patchType: ApplyConfiguration
-      applyConfiguration:
-        expression: >-
-          Object{spec: Object.spec{
-            volumes: [
-              Object.spec.volumes{name: "raceproof-agent", emptyDir: Object.spec.volumes.emptyDir{}},
-              Object.spec.volumes{name: "raceproof-credentials",
-                secret: Object.spec.volumes.secret{secretName: "{{ .Values.agent.credentialsSecret }}", optional: true}}],
-            containers: [Object.spec.containers{
-              name: variables.target.name,
-              volumeMounts: [
-                Object.spec.containers.volumeMounts{name: "raceproof-agent", mountPath: "/raceproof/agent"},
-                Object.spec.containers.volumeMounts{name: "raceproof-credentials", mountPath: "/raceproof/credentials"}],
-              env: [
-                Object.spec.containers.env{name: "JAVA_TOOL_OPTIONS", value: "-javaagent:/raceproof/agent/raceproof-agent.jar"
-                  + (size(variables.options) == 0 ? "" : " " + variables.options[0].value)},
-                Object.spec.containers.env{name: "RACEPROOF_SERVICE", value: object.metadata.labels["raceproof.io/service"]},
-                Object.spec.containers.env{name: "RACEPROOF_IMAGE", value: variables.target.image},
-                Object.spec.containers.env{name: "RACEPROOF_CREDENTIALS", value: "/raceproof/credentials"},
-                Object.spec.containers.env{name: "RACEPROOF_COLLECTORS",
-                  value: "{{ include "raceproof.controllers" (dict "root" . "port" .Values.dataPort "withIds" false) }}"}]}]}}
     - patchType: JSONPatch
       jsonPatch:
         expression: >-
-          (has(object.spec.initContainers) ? [] : [JSONPatch{op: "add", path: "/spec/initContainers", value: []}])
-          + [JSONPatch{op: "add", path: "/spec/initContainers/-", value: Object.spec.initContainers{
+          variables.skipped ? [] :
+          (has(object.spec.volumes) ? [] : [JSONPatch{op: "add", path: "/spec/volumes", value: []}])
+          + (has(object.spec.initContainers) ? [] : [JSONPatch{op: "add", path: "/spec/initContainers", value: []}])
+          + (has(variables.target.volumeMounts) ? [] : [JSONPatch{op: "add", path: variables.path + "/volumeMounts", value: []}])
+          + (has(variables.target.env) ? [] : [JSONPatch{op: "add", path: variables.path + "/env", value: []}])
+          + ["JAVA_TOOL_OPTIONS", "RACEPROOF_SERVICE", "RACEPROOF_IMAGE", "RACEPROOF_CREDENTIALS", "RACEPROOF_COLLECTORS"].map(name,
+            JSONPatch{
+              op: name in variables.envNames ? "replace" : "add",
+              path: variables.path + "/env/" + (name in variables.envNames ? string(variables.envNames.lastIndexOf(name)) : "-"),
+              value: Object.spec.containers.env{name: name, value: variables.values[name]}})
+          + [
+            JSONPatch{op: "add", path: "/spec/volumes/-",
+              value: Object.spec.volumes{name: "raceproof-agent", emptyDir: Object.spec.volumes.emptyDir{}}},
+            JSONPatch{op: "add", path: "/spec/volumes/-", value: Object.spec.volumes{name: "raceproof-credentials",
+              secret: Object.spec.volumes.secret{secretName: "{{ .Values.agent.credentialsSecret }}", optional: true}}},
+            JSONPatch{op: "add", path: variables.path + "/volumeMounts/-",
+              value: Object.spec.containers.volumeMounts{name: "raceproof-agent", mountPath: "/raceproof/agent"}},
+            JSONPatch{op: "add", path: variables.path + "/volumeMounts/-",
+              value: Object.spec.containers.volumeMounts{name: "raceproof-credentials", mountPath: "/raceproof/credentials"}},
+            JSONPatch{op: "add", path: "/spec/initContainers/-", value: Object.spec.initContainers{
               name: "raceproof-agent",
               image: "{{ .Values.image }}",
               command: ["cp", "/opt/raceproof/agent/target/raceproof-agent.jar", "/agent"],
-              securityContext: Object.spec.initContainers.securityContext{runAsNonRoot: true, allowPrivilegeEscalation: false,
+              resources: Object.spec.initContainers.resources{
+                requests: variables.target.?resources.requests.orValue({}), limits: variables.target.?resources.limits.orValue({})},
+              securityContext: Object.spec.initContainers.securityContext{
+                runAsNonRoot: object.spec.?securityContext.runAsUser.orValue(1) != 0,
+                allowPrivilegeEscalation: false,
+                readOnlyRootFilesystem: true,
                 capabilities: Object.spec.initContainers.securityContext.capabilities{drop: ["ALL"]},
                 seccompProfile: Object.spec.initContainers.securityContext.seccompProfile{type: "RuntimeDefault"}},
               volumeMounts: [Object.spec.initContainers.volumeMounts{name: "raceproof-agent", mountPath: "/agent"}]}}]

@@ -23,6 +23,7 @@ public record Case(String name, int size, int minCommandCount, Body body) {
     return Stream.of(
             ReactorCases.ALL,
             CoroutineCases.ALL,
+            AsyncStressCases.ALL,
             TaskCases.ALL,
             FutureCases.ALL,
             HttpCases.ALL,

@@ -2,8 +2,12 @@ package com.example.safety;
 
 import io.lettuce.core.RedisClient;
 import io.lettuce.core.RedisURI;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -34,7 +38,8 @@ final class ReactorCases {
           new Case("reactor-objects", 1, ReactorCases::describeObjects),
           new Case(
               "reactor-lettuce", COMMAND_COUNT, COMMAND_COUNT / 10, ReactorCases::sendCommands),
-          new Case("reactor-large-bodies", 1, ReactorCases::echoLargeBody));
+          new Case("reactor-large-bodies", 1, ReactorCases::echoLargeBody),
+          new Case("reactor-composite-bodies", 1, ReactorCases::echoCompositeBody));
 
   /** Its threads outlive a case, whose CPU time would otherwise omit them. */
   private static final class SharedClient {
@@ -162,5 +167,39 @@ final class ReactorCases {
     } finally {
       server.disposeNow();
     }
+  }
+
+  /** The body's parts share one array, and would not fit into the heap if they were merged. */
+  private static Object echoCompositeBody(Environment environment, int size) {
+    DisposableServer server =
+        HttpServer.create()
+            .host("127.0.0.1")
+            .handle(
+                (request, response) ->
+                    response.send(
+                        request
+                            .receive()
+                            .then(Mono.fromSupplier(ReactorCases::createCompositeBody))))
+            .bindNow();
+    try {
+      return Objects.requireNonNull(
+          HttpClient.create()
+              .post()
+              .uri("http://127.0.0.1:" + server.port())
+              .send(Mono.fromSupplier(ReactorCases::createCompositeBody))
+              .responseContent()
+              .map(chunk -> (long) chunk.readableBytes())
+              .reduce(Long::sum)
+              .block());
+    } finally {
+      server.disposeNow();
+    }
+  }
+
+  private static ByteBuf createCompositeBody() {
+    ByteBuf[] parts = new ByteBuf[160];
+    ByteBuffer shared = ByteBuffer.allocateDirect(1 << 20);
+    Arrays.setAll(parts, index -> Unpooled.wrappedBuffer(shared.duplicate()));
+    return Unpooled.wrappedBuffer(parts.length, parts);
   }
 }

@@ -13,8 +13,9 @@ import org.jspecify.annotations.Nullable;
  * no step, and it ends whenever the branch hands a result to another. Results are joined on first
  * use too, so that a branch which starts late stays concurrent with siblings that have ended.
  *
- * <p>Thread-safe. A thread that holds a branch's monitor takes only those of its ancestors. A
- * branch that has never had a segment or a result takes no monitor.
+ * <p>Thread-safe. All branches that can join each other share {@link AsyncOwner#getLock}, because a
+ * branch forks from its ancestors and may join any other through a future, so their locks could
+ * have no order. A branch that has never had a segment or a result takes no lock.
  */
 final class AsyncBranch implements SampledAccount.Member {
   /** Below {@code Task.MAX_FORK_DEPTH}, so that the tasks which a branch submits can fork too. */
@@ -83,15 +84,17 @@ final class AsyncBranch implements SampledAccount.Member {
   }
 
   /** Runs the branch as {@code task} until the segment ends. */
-  synchronized void borrowTask(Task task) {
-    used = true;
-    segment = task;
-    borrowed = true;
+  void borrowTask(Task task) {
+    synchronized (owner.getLock()) {
+      used = true;
+      segment = task;
+      borrowed = true;
+    }
   }
 
   void returnBorrowedTask() {
     if (used) {
-      synchronized (this) {
+      synchronized (owner.getLock()) {
         if (borrowed) {
           endSegment();
         }
@@ -100,19 +103,26 @@ final class AsyncBranch implements SampledAccount.Member {
   }
 
   /** Returns null if no request owns the branch, or if recording is off. */
-  synchronized @Nullable Task obtainTask() {
-    return owner.getTask() == null ? null : obtainSegment(resultCount);
+  @Nullable Task obtainTask() {
+    if (owner.getTask() == null) {
+      return null;
+    }
+    synchronized (owner.getLock()) {
+      return obtainSegment(resultCount);
+    }
   }
 
   /** Makes the next use of this branch follow {@code result}. */
-  synchronized void addResult(Joinable result) {
-    if (pendingResults == null) {
-      used = true;
-      pendingResults = new ArrayDeque<>(2);
-    }
-    if (pendingResults.size() <= MAX_PENDING_COUNT) {
-      pendingResults.add(pendingResults.size() < MAX_PENDING_COUNT ? result : Joinable.UNKNOWN);
-      resultCount = resultCount + 1;
+  void addResult(Joinable result) {
+    synchronized (owner.getLock()) {
+      if (pendingResults == null) {
+        used = true;
+        pendingResults = new ArrayDeque<>(2);
+      }
+      if (pendingResults.size() <= MAX_PENDING_COUNT) {
+        pendingResults.add(pendingResults.size() < MAX_PENDING_COUNT ? result : Joinable.UNKNOWN);
+        resultCount = resultCount + 1;
+      }
     }
   }
 
@@ -121,17 +131,19 @@ final class AsyncBranch implements SampledAccount.Member {
     return used ? releaseUsedWork() : null;
   }
 
-  private synchronized @Nullable Joinable releaseUsedWork() {
-    Task task = pendingResults == null || pendingResults.isEmpty() ? segment : obtainTask();
-    if (task != null && borrowed) {
-      if (!task.getNextStepPath().equals(releasedPath)) {
-        previousWork = releaseTask(task);
-        releasedPath = task.getNextStepPath();
+  private @Nullable Joinable releaseUsedWork() {
+    synchronized (owner.getLock()) {
+      Task task = pendingResults == null || pendingResults.isEmpty() ? segment : obtainTask();
+      if (task != null && borrowed) {
+        if (!task.getNextStepPath().equals(releasedPath)) {
+          previousWork = releaseTask(task);
+          releasedPath = task.getNextStepPath();
+        }
+      } else {
+        endSegment();
       }
-    } else {
-      endSegment();
+      return previousWork;
     }
-    return previousWork;
   }
 
   /** As {@link #releaseWork}, for a task that goes on running. */
@@ -142,8 +154,10 @@ final class AsyncBranch implements SampledAccount.Member {
     return task.canRelease() ? task.release() : Joinable.UNKNOWN;
   }
 
-  synchronized boolean runsAs(@Nullable Task task) {
-    return borrowed && segment == task;
+  boolean runsAs(@Nullable Task task) {
+    synchronized (owner.getLock()) {
+      return borrowed && segment == task;
+    }
   }
 
   /** Whether {@code source} or {@code sourceTask} is what this branch's segments fork from. */
@@ -156,7 +170,7 @@ final class AsyncBranch implements SampledAccount.Member {
     if (!used && (parent == null || inheritedResultCount == parent.resultCount)) {
       return true;
     }
-    synchronized (this) {
+    synchronized (owner.getLock()) {
       if (segment == null && parent != null) {
         inheritedResultCount = parent.resultCount;
       }
@@ -165,9 +179,11 @@ final class AsyncBranch implements SampledAccount.Member {
   }
 
   /** A borrowed task's thread knows nothing of this branch, and so cannot join them itself. */
-  synchronized void joinResultsIfBorrowed() {
-    if (borrowed) {
-      var unused = obtainTask();
+  void joinResultsIfBorrowed() {
+    synchronized (owner.getLock()) {
+      if (borrowed) {
+        var unused = obtainTask();
+      }
     }
   }
 
@@ -198,7 +214,7 @@ final class AsyncBranch implements SampledAccount.Member {
 
   void endSegment() {
     if (used) {
-      synchronized (this) {
+      synchronized (owner.getLock()) {
         Task task = segment;
         segment = null;
         if (task != null && !borrowed) {
@@ -236,7 +252,7 @@ final class AsyncBranch implements SampledAccount.Member {
     return task;
   }
 
-  private synchronized @Nullable Task forkChild(long joinedCount) {
+  private @Nullable Task forkChild(long joinedCount) {
     Task child = forkTask(obtainSegment(joinedCount));
     endSegmentIfTerminated();
     return child;

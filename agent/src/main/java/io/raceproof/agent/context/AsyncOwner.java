@@ -27,6 +27,9 @@ final class AsyncOwner {
   private volatile @Nullable Task task;
   private volatile boolean unknown;
 
+  /** A root's is replaced only before its first task, when its branches have no state. */
+  private volatile Object lock = this;
+
   /** The activation that starts the tree, until that start returns. */
   volatile @Nullable Activation origin;
 
@@ -34,7 +37,7 @@ final class AsyncOwner {
   volatile List<CodeFrame> callerFrames = List.of();
 
   AsyncOwner(@Nullable Task task, boolean detached) {
-    this.task = task;
+    setTask(task);
     this.detached = detached;
     outer = null;
   }
@@ -55,7 +58,15 @@ final class AsyncOwner {
   }
 
   void setTask(@Nullable Task adopted) {
+    if (adopted != null) {
+      lock = adopted.scope.joins.getBranchLock();
+    }
     task = adopted;
+  }
+
+  /** Returns the lock of the tree's branches. */
+  Object getLock() {
+    return getRoot().lock;
   }
 
   /** Returns 0 outside any trace. */

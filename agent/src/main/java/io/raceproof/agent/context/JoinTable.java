@@ -32,6 +32,7 @@ final class JoinTable {
       new ConcurrentHashMap<>();
 
   private final long traceId;
+  private final Object branchLock = new Object();
   private @Nullable WeakReference<JoinTable> registration;
 
   /** The table of the trace's earliest entry that was open when this one started. */
@@ -62,6 +63,11 @@ final class JoinTable {
       earlier.shared = true;
       shared = true;
     }
+  }
+
+  /** Returns the lock of all {@link AsyncBranch}es that see this table's work. */
+  Object getBranchLock() {
+    return first.branchLock;
   }
 
   void endEntry() {

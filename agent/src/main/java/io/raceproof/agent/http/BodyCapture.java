@@ -74,6 +74,13 @@ public final class BodyCapture {
     length += kept;
   }
 
+  /** As {@link #append(ByteBuffer)}, for the parts of a composite buffer, which stay unmerged. */
+  public void append(ByteBuffer[] parts) {
+    for (ByteBuffer part : parts) {
+      append(part);
+    }
+  }
+
   /** Appends the result of a read, where a negative {@code count} is the end of the stream. */
   public void appendRead(byte[] source, int offset, int count) {
     if (count < 0) {

@@ -161,11 +161,12 @@ public final class ClientExchange implements Joinable, ContentSource {
     emitEvent(responseHeaders == null ? Completion.PENDING : Completion.REPLIED);
   }
 
-  public synchronized void fail(Throwable failure) {
-    emitEvent(
-        isTimeout(failure) || isTimeout(failure.getCause())
-            ? Completion.TIMED_OUT
-            : Completion.FAILED);
+  public void fail(Throwable failure) {
+    // An exception's methods are the application's code, which must not run under the lock.
+    boolean timedOut = isTimeout(failure) || isTimeout(failure.getCause());
+    synchronized (this) {
+      emitEvent(timedOut ? Completion.TIMED_OUT : Completion.FAILED);
+    }
   }
 
   /**

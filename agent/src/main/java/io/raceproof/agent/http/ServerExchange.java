@@ -119,15 +119,17 @@ public final class ServerExchange implements ContentSource {
    * setHeader} if the caller is instrumented. A null value removes a header. Only the first call
    * has an effect.
    */
-  public synchronized void respond(
+  public void respond(
       int statusCode, HeaderCapture headers, BiConsumer<String, @Nullable String> setHeader) {
-    if (responseHeaders != null) {
-      return;
+    CausalContext context;
+    synchronized (this) {
+      if (responseHeaders != null) {
+        return;
+      }
+      status = statusCode;
+      responseHeaders = headers;
+      context = entry.respond();
     }
-    status = statusCode;
-    responseHeaders = headers;
-
-    CausalContext context = entry.respond();
     // A gateway copies the headers of its upstream's response.
     if (headers.getContext() != null) {
       setHeader.accept(CausalContext.HEADER_NAME, null);

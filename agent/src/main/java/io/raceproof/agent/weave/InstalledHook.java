@@ -4,11 +4,9 @@ import io.raceproof.agent.util.AgentLog;
 import io.raceproof.agent.util.WeakIdentityMap;
 import io.raceproof.protocol.batch.UnwatchedOperation;
 import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.Set;
-import java.util.WeakHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -23,8 +21,10 @@ final class InstalledHook {
   private final ClassInjector injector;
   private final UnwatchedCounter unwatched;
   private final String bridgeName;
-  private final Set<@Nullable ClassLoader> bridgedLoaders =
-      Collections.newSetFromMap(new WeakHashMap<>());
+
+  /** This hook stands for the bootstrap loader. */
+  private final WeakIdentityMap<Object, Boolean> bridgedLoaders = new WeakIdentityMap<>();
+
   private final WeakIdentityMap<ClassLoader, Boolean> disabledLoaders = new WeakIdentityMap<>();
   private final AtomicBoolean failureLogged = new AtomicBoolean();
   private volatile @Nullable List<AdviceMethod> adviceMethods;
@@ -121,13 +121,24 @@ final class InstalledHook {
     unwatched.reportHookFailure(hook.library(), UnwatchedOperation.DISABLED_HOOK_PREFIX + reason);
   }
 
-  private synchronized void defineBridge(@Nullable ClassLoader loader)
+  /** A definition calls the loader and takes its parents' locks, so it holds none of its own. */
+  private void defineBridge(@Nullable ClassLoader loader)
       throws IOException, ReflectiveOperationException {
     ClassLoader target = hook.injected() ? loader : null;
-    if (bridgedLoaders.add(target)) {
+    Object key = target == null ? this : target;
+    if (bridgedLoaders.get(key) != null) {
+      return;
+    }
+    try {
       injector.defineClass(
           bridgeName, BridgeGenerator.generateBridge(bridgeName, id, getAdviceMethods()), target);
+    } catch (InvocationTargetException failure) {
+      // A plain LinkageError reports that another thread has defined it.
+      if (failure.getTargetException().getClass() != LinkageError.class) {
+        throw failure;
+      }
     }
+    bridgedLoaders.put(key, true);
   }
 
   private List<AdviceMethod> getAdviceMethods() throws IOException {

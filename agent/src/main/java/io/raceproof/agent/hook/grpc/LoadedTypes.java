@@ -4,9 +4,9 @@ import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FileDescriptor;
 import io.raceproof.agent.hook.protobuf.LoadedFiles;
 import io.raceproof.payload.protobuf.MessageSchema;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
 final class LoadedTypes {
   private static final int MAX_CACHED_TYPE_COUNT = 64;
   private static final int MAX_NAME_LENGTH = 512;
-  private static final Map<String, List<MessageSchema>> SCHEMAS = new HashMap<>();
+  private static final Map<Key, List<MessageSchema>> SCHEMAS = new ConcurrentHashMap<>();
 
-  private static long cachedVersion;
+  private record Key(String typeName, long filesVersion) {}
 
   private LoadedTypes() {}
 
@@ -27,21 +27,24 @@ final class LoadedTypes {
     return schemas.size() == 1 ? schemas.get(0) : null;
   }
 
-  private static synchronized List<MessageSchema> listSchemas(String typeName) {
-    long version = LoadedFiles.getVersion();
-    if (version != cachedVersion || SCHEMAS.size() > MAX_CACHED_TYPE_COUNT) {
-      SCHEMAS.clear();
-      cachedVersion = version;
+  /** Calls protobuf, which may initialize classes, and so holds no lock. */
+  private static List<MessageSchema> listSchemas(String typeName) {
+    Key key = new Key(typeName, LoadedFiles.getVersion());
+    List<MessageSchema> schemas = SCHEMAS.get(key);
+    if (schemas == null) {
+      schemas =
+          LoadedFiles.listFiles(FileDescriptor.class).stream()
+              .filter(file -> typeName.startsWith(file.getPackage()))
+              .flatMap(file -> streamTypes(file.getMessageTypes(), typeName))
+              .map(DescriptorReader::readType)
+              .distinct()
+              .toList();
+      if (SCHEMAS.size() > MAX_CACHED_TYPE_COUNT) {
+        SCHEMAS.clear();
+      }
+      SCHEMAS.put(key, schemas);
     }
-    return SCHEMAS.computeIfAbsent(
-        typeName,
-        name ->
-            LoadedFiles.listFiles(FileDescriptor.class).stream()
-                .filter(file -> name.startsWith(file.getPackage()))
-                .flatMap(file -> streamTypes(file.getMessageTypes(), name))
-                .map(DescriptorReader::readType)
-                .distinct()
-                .toList());
+    return schemas;
   }
 
   private static Stream<Descriptor> streamTypes(List<Descriptor> types, String name) {

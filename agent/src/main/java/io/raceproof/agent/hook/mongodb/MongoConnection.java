@@ -55,7 +55,7 @@ final class MongoConnection {
       backend.reportLoss(Gap.Cause.OVERSIZED_EVENT);
       return;
     }
-    WireMessage message = WireMessage.parseHead(output.toByteArray());
+    WireMessage message = WireMessage.parseHead(CommandBuffers.copyBytes(output));
     if (message == null) {
       MongoContent.countUnwatched("command to a server before 3.6");
     } else if (MongoCommand.changesSchema(message.getName())) {

@@ -10,7 +10,6 @@ import io.raceproof.agent.http.ClientExchange;
 import io.raceproof.agent.http.HeaderCapture;
 import io.raceproof.agent.http.RequestHead;
 import java.net.URI;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeoutException;
@@ -24,7 +23,7 @@ final class ReactorCall {
   private final @Nullable Task caller = Tracer.getCurrentTask();
   private final @Nullable AsyncContext context = AsyncContext.getCurrent();
   private String method = "";
-  private @Nullable URI url;
+  private volatile @Nullable URI url;
   private @Nullable ClientExchange exchange;
   private boolean responded;
 
@@ -50,27 +49,33 @@ final class ReactorCall {
   }
 
   /** Only the first call's {@code headers} count. */
-  synchronized ClientExchange obtainExchange(Iterable<Map.Entry<String, String>> headers) {
+  ClientExchange obtainExchange(Iterable<Map.Entry<String, String>> headers) {
+    return obtainExchange(captureHeaders(headers));
+  }
+
+  private synchronized ClientExchange obtainExchange(HeaderCapture headers) {
     if (exchange == null) {
       try (Activation ignored = Tracer.activateWorker(caller)) {
-        RequestHead head =
-            RequestHead.forCall(method, Objects.requireNonNull(url), captureHeaders(headers));
+        RequestHead head = RequestHead.forCall(method, Objects.requireNonNull(url), headers);
         exchange = new ClientExchange(call, head);
       }
     }
     return exchange;
   }
 
-  ClientExchange getExchange() {
-    return obtainExchange(List.of());
+  synchronized ClientExchange getExchange() {
+    return exchange != null ? exchange : obtainExchange(new HeaderCapture());
   }
 
   /** Must run in the subscriber's context, which it orders after the callee. */
-  synchronized ClientExchange.NextAction receiveResponse(
+  ClientExchange.NextAction receiveResponse(
       int status, Iterable<Map.Entry<String, String>> headers) {
-    responded = true;
-    ClientExchange.NextAction action =
-        getExchange().receiveResponse(status, captureHeaders(headers));
+    HeaderCapture captured = captureHeaders(headers);
+    ClientExchange.NextAction action;
+    synchronized (this) {
+      responded = true;
+      action = getExchange().receiveResponse(status, captured);
+    }
     Tracer.join(call);
     return action;
   }
@@ -82,7 +87,7 @@ final class ReactorCall {
     }
   }
 
-  synchronized void failCall(Throwable failure) {
+  void failCall(Throwable failure) {
     if (url != null) {
       getExchange().fail(failure);
     }

@@ -108,9 +108,9 @@ final class RecordingHandler extends ChannelDuplexHandler {
     }
     BodyCapture body = call.getExchange().getRequestBody();
     if (message instanceof HttpContent chunk) {
-      body.append(chunk.content().nioBuffer());
+      body.append(chunk.content().nioBuffers());
     } else if (message instanceof ByteBuf chunk) {
-      body.append(chunk.nioBuffer());
+      body.append(chunk.nioBuffers());
     } else if (!(message instanceof HttpRequest)) {
       requestCopied = false; // A file region.
     }
@@ -133,7 +133,7 @@ final class RecordingHandler extends ChannelDuplexHandler {
               == ClientExchange.NextAction.THROW_TIMEOUT;
     }
     if (responseStarted && message instanceof HttpContent chunk) {
-      call.getExchange().getResponseBody().append(chunk.content().nioBuffer());
+      call.getExchange().getResponseBody().append(chunk.content().nioBuffers());
       if (message instanceof LastHttpContent) {
         call.getExchange().finish();
       }

@@ -86,7 +86,7 @@ final class ServerRecorder extends ChannelDuplexHandler {
     }
     Exchange exchange = current;
     if (exchange != null && message instanceof HttpContent chunk) {
-      exchange.recording.getRequestBody().append(chunk.content().nioBuffer());
+      exchange.recording.getRequestBody().append(chunk.content().nioBuffers());
       // After the response, the server drops every chunk but the last.
       if (message instanceof LastHttpContent && !exchange.responseEnded) {
         exchange.recording.getRequestBody().markEnd();
@@ -106,9 +106,9 @@ final class ServerRecorder extends ChannelDuplexHandler {
       recordHead(exchange, status, response.headers());
     }
     if (message instanceof HttpContent chunk) {
-      recording.getResponseBody().append(chunk.content().nioBuffer());
+      recording.getResponseBody().append(chunk.content().nioBuffers());
     } else if (message instanceof ByteBuf chunk) {
-      recording.getResponseBody().append(chunk.nioBuffer());
+      recording.getResponseBody().append(chunk.nioBuffers());
     }
     if (message instanceof LastHttpContent && recording.hasResponded()) {
       exchange.responseEnded = true;
