@@ -58,6 +58,14 @@ install_mongodb() {
   command -v mongod >/dev/null || install_conda_package mongodb >&2
 }
 
+# Installs helm, and an API server of a version that has the chart's MutatingAdmissionPolicy API.
+install_kubernetes() {
+  local program
+  for program in helm:kubernetes-helm kubectl:kubernetes-client=1.34 kube-apiserver:kubernetes-server=1.34 etcd:etcd; do
+    command -v "${program%:*}" >/dev/null || install_conda_package "${program#*:}" >&2 || return
+  done
+}
+
 # require_sql_server postgresql|mariadb|mysql: puts the server and its client on PATH.
 require_sql_server() {
   case ${1,,} in

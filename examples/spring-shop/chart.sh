@@ -101,11 +101,9 @@ start_pod() {
 }
 
 start_chart_cluster() {
-  local program index layout=${RACEPROOF_IMAGE_LAYOUT:-$RACEPROOF_ROOT/target/image} pods=(raceproof-{controller,collector}-{0,1,2})
+  local index layout=${RACEPROOF_IMAGE_LAYOUT:-$RACEPROOF_ROOT/target/image} pods=(raceproof-{controller,collector}-{0,1,2})
   require_program jq jq jq
-  for program in helm:kubernetes-helm kubectl:kubernetes-client kube-apiserver:kubernetes-server etcd:etcd; do
-    command -v "${program%:*}" || install_conda_package "${program#*:}" || exit_with_error "${program%:*} is not on PATH"
-  done
+  install_kubernetes || exit_with_error "helm, kubectl, kube-apiserver or etcd is not on PATH"
   "$RACEPROOF_ROOT/deploy/build-image" "$layout"
   # PostgreSQL may own this directory, and a pod has no capability to override that.
   chmod a+x "$data_directory"

@@ -15,6 +15,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import kotlin.Unit;
 import kotlinx.coroutines.BuildersKt;
@@ -35,6 +36,8 @@ import reactor.netty.http.server.HttpServer;
 final class AsyncStressCases {
   private static final int CLIENT_COUNT = 4;
   private static final int REQUEST_COUNT = 2000;
+  private static final int SPIN_LIMIT = 2000;
+  private static final AtomicLong CALL_COUNT = new AtomicLong();
 
   static final List<Case> ALL =
       List.of(
@@ -51,24 +54,35 @@ final class AsyncStressCases {
 
   private AsyncStressCases() {}
 
-  /** The future's publisher goes on working after its result, as a cache's loader does. */
   private static Mono<Integer> joinPublishers() {
-    return Flux.range(0, 4)
-        .flatMap(index -> consumeElsewhere(Mono.fromFuture(loadFromPublisher())))
-        .reduce(Integer::sum);
-  }
-
-  private static CompletableFuture<Integer> loadFromPublisher() {
-    return Mono.just(1)
-        .publishOn(Schedulers.parallel())
-        .doFinally(signal -> drawValue())
-        .toFuture();
+    return joinFutures(AsyncStressCases::loadFromPublisher);
   }
 
   private static Mono<Integer> joinCoroutines() {
-    return Flux.range(0, 4)
-        .flatMap(index -> consumeElsewhere(Mono.fromFuture(loadFromCoroutine())))
-        .reduce(Integer::sum);
+    return joinFutures(AsyncStressCases::loadFromCoroutine);
+  }
+
+  /** Awaits some futures in the request's own branch, and others in concurrent ones. */
+  private static Mono<Integer> joinFutures(Supplier<CompletableFuture<Integer>> loader) {
+    Mono<Integer> load = consumeElsewhere(Mono.fromFuture(loader));
+    return Flux.concat(load, load, load, load, Flux.merge(load, load)).reduce(Integer::sum);
+  }
+
+  /** The future's publisher goes on working after its result, as a cache's loader does. */
+  private static CompletableFuture<Integer> loadFromPublisher() {
+    return Mono.just(1)
+        .publishOn(Schedulers.parallel())
+        .doFinally(
+            signal -> {
+              // Varies the delay, so that some requests meet the joiner.
+              for (int count = (int) (CALL_COUNT.incrementAndGet() * 37 % SPIN_LIMIT);
+                  count > 0;
+                  count--) {
+                Thread.onSpinWait();
+              }
+              drawValue();
+            })
+        .toFuture();
   }
 
   private static CompletableFuture<Integer> loadFromCoroutine() {

@@ -28,6 +28,7 @@ public record Case(String name, int size, int minCommandCount, Body body) {
             FutureCases.ALL,
             HttpCases.ALL,
             HttpClientCases.ALL,
+            HeaderLimitCases.ALL,
             UndertowCases.ALL,
             GrpcCases.ALL,
             RedisCases.ALL,

@@ -176,10 +176,12 @@ final class ReactorCases {
             .host("127.0.0.1")
             .handle(
                 (request, response) ->
-                    response.send(
-                        request
-                            .receive()
-                            .then(Mono.fromSupplier(ReactorCases::createCompositeBody))))
+                    request
+                        .receive()
+                        .then()
+                        .then(
+                            Mono.defer(
+                                () -> response.send(Mono.just(createCompositeBody())).then())))
             .bindNow();
     try {
       return Objects.requireNonNull(

@@ -16,26 +16,44 @@ public final class ContextHeaders {
   /** Covers the status line, the agent's header names, and the headers that a server adds last. */
   private static final int HEAD_MARGIN_BYTES = 320;
 
+  /** Tomcat, Apache's server and Python accept 100 fields, and other servers a multiple of that. */
+  private static final int FIELD_LIMIT_STEP = 100;
+
+  /** Covers the agent's fields, and those that a client or server adds last. */
+  private static final int FIELD_MARGIN_COUNT = 10;
+
   private ContextHeaders() {}
 
   /**
-   * Returns whether {@code header} can join {@code headBytes} of other headers without crossing a
-   * likely limit of their size. Declares a gap if it cannot.
+   * Returns whether a header of {@code addedBytes} can join {@code fieldCount} other headers of
+   * {@code headBytes} without crossing a likely limit of their size or number. Declares a gap if it
+   * cannot.
    */
-  public static boolean admitHeader(String header, int headBytes) {
+  public static boolean admitHeader(int addedBytes, int headBytes, int fieldCount) {
     Backend backend = AgentRuntime.getBackend();
-    if (fitsHead(header.length(), headBytes) || backend.isReplay()) {
+    if (fitsHead(addedBytes, headBytes, fieldCount) || backend.isReplay()) {
       return true;
     }
     backend.reportLoss(Gap.Cause.OVERSIZED_EVENT);
     backend.countUnwatched(
-        "agent", "context beside headers of almost " + estimateLimitBytes(headBytes) + " bytes");
+        "agent",
+        fitsFields(fieldCount)
+            ? "context beside headers of almost " + estimateLimitBytes(headBytes) + " bytes"
+            : "context beside almost a multiple of " + FIELD_LIMIT_STEP + " headers");
     return false;
   }
 
-  /** Whether {@code addedBytes} keep {@code headBytes} of headers below a likely limit. */
-  public static boolean fitsHead(int addedBytes, int headBytes) {
-    return headBytes + addedBytes + HEAD_MARGIN_BYTES <= estimateLimitBytes(headBytes);
+  /**
+   * Whether {@code addedBytes} keep {@code fieldCount} headers of {@code headBytes} below likely
+   * limits.
+   */
+  public static boolean fitsHead(int addedBytes, int headBytes, int fieldCount) {
+    return headBytes + addedBytes + HEAD_MARGIN_BYTES <= estimateLimitBytes(headBytes)
+        && fitsFields(fieldCount);
+  }
+
+  private static boolean fitsFields(int fieldCount) {
+    return (fieldCount - 1) % FIELD_LIMIT_STEP < FIELD_LIMIT_STEP - FIELD_MARGIN_COUNT;
   }
 
   private static long estimateLimitBytes(int headBytes) {

@@ -1,6 +1,5 @@
 package io.raceproof.agent.http;
 
-import io.raceproof.agent.context.Call;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +13,7 @@ public final class BlockingCall {
   private final @Nullable Recording recording;
 
   /** {@code headers} are those of the exchange's request. */
-  public record Recording(Call call, ClientExchange exchange, HeaderCapture headers) {}
+  public record Recording(ClientExchange exchange, HeaderCapture headers) {}
 
   private BlockingCall(@Nullable Recording recording) {
     this.recording = recording;

@@ -37,6 +37,9 @@ public final class ClientExchange implements Joinable, ContentSource {
 
   private static final CallTargets TARGETS = new CallTargets();
 
+  /** What HTTP/2 and gRPC count for each field, beyond the separators of HTTP/1.1. */
+  private static final int HTTP2_FIELD_BYTES = 28;
+
   private final Call call;
   private final boolean startup;
   private final RequestHead head;
@@ -49,6 +52,10 @@ public final class ClientExchange implements Joinable, ContentSource {
   private boolean calleeRecorded;
   private boolean bodiesAtCallee;
   private boolean finished;
+
+  /** The request's headers as far as they are known, for the limits of their size. */
+  private volatile HeaderCapture sentHeaders;
+
   private volatile @Nullable Runnable cancelDeferredFinish;
 
   /** What a hook must do once the response's head has arrived. */
@@ -68,6 +75,7 @@ public final class ClientExchange implements Joinable, ContentSource {
   public ClientExchange(Call call, RequestHead head) {
     this.call = call;
     this.head = head;
+    sentHeaders = head.headers();
     requestBody = new BodyCapture(call.getReservation());
     responseBody = new BodyCapture(call.getReservation());
     startup =
@@ -85,6 +93,31 @@ public final class ClientExchange implements Joinable, ContentSource {
   /** Returns what a joiner needs, which retains no header or body. */
   public Joinable getCall() {
     return call;
+  }
+
+  /**
+   * Returns the value of the request's context header. Returns null, having declared a gap, if the
+   * server might refuse the request with it. The request must then have no such header.
+   */
+  public @Nullable String admitContext() {
+    String context = call.formatContextHeader();
+    HeaderCapture headers = sentHeaders;
+    return ContextHeaders.admitHeader(
+            context.length() + HTTP2_FIELD_BYTES * headers.getFieldCount(),
+            measureHead(headers),
+            headers.getFieldCount())
+        ? context
+        : null;
+  }
+
+  /** As {@link #admitContext()}, after the client has added cookies or other {@code headers}. */
+  public @Nullable String admitContext(HeaderCapture headers) {
+    sentHeaders = headers;
+    return admitContext();
+  }
+
+  private int measureHead(HeaderCapture headers) {
+    return head.uri().length() + headers.getWireBytes();
   }
 
   /**
@@ -111,9 +144,12 @@ public final class ClientExchange implements Joinable, ContentSource {
       return Baggage.removeContext(baggage);
     }
     String context = call.formatContextHeader();
+    HeaderCapture headers = sentHeaders;
     // The context is also in its own header.
     return ContextHeaders.fitsHead(
-            2 * context.length(), head.uri().length() + head.headers().getWireBytes())
+            2 * context.length() + HTTP2_FIELD_BYTES * headers.getFieldCount(),
+            measureHead(headers),
+            headers.getFieldCount())
         ? Baggage.replaceContext(baggage, context)
         : Baggage.removeContext(baggage);
   }

@@ -24,6 +24,7 @@ public final class HeaderCapture {
   private final EncodedHeaders fields;
 
   private int wireBytes;
+  private int fieldCount;
   private @Nullable String context;
   private @Nullable String relayedContext;
 
@@ -74,6 +75,7 @@ public final class HeaderCapture {
   }
 
   private void addField(String name, String value) {
+    fieldCount++;
     wireBytes += name.length() + value.length() + ": \r\n".length();
     if (hasName(name, W3cTraceIds.HEADER_NAME)) {
       traceParent = traceParent == null ? value : traceParent;
@@ -181,6 +183,11 @@ public final class HeaderCapture {
   /** Returns the size in HTTP/1.1, without the headers of the body's framing and of the agent. */
   int getWireBytes() {
     return wireBytes;
+  }
+
+  /** Counts the same headers as {@link #getWireBytes}. */
+  int getFieldCount() {
+    return fieldCount;
   }
 
   @Nullable String getContext() {

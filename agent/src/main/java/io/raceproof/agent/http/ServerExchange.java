@@ -136,7 +136,9 @@ public final class ServerExchange implements ContentSource {
       setHeader.accept(BODIES_HEADER_NAME, null);
     }
     String header = callerInstrumented ? ContextHeaders.formatHeader(context) : null;
-    if (header != null && ContextHeaders.admitHeader(header, headers.getWireBytes())) {
+    if (header != null
+        && ContextHeaders.admitHeader(
+            header.length(), headers.getWireBytes(), headers.getFieldCount())) {
       setHeader.accept(CausalContext.HEADER_NAME, header);
       if (!requestBody.isComplete()) {
         setHeader.accept(BODIES_HEADER_NAME, "caller");

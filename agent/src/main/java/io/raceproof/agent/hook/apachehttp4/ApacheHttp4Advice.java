@@ -68,7 +68,7 @@ final class ApacheHttp4Advice {
     if (entity == null) {
       exchange.getRequestBody().markEnd();
     }
-    return BlockingCall.enterCall(new BlockingCall.Recording(call, exchange, headers));
+    return BlockingCall.enterCall(new BlockingCall.Recording(exchange, headers));
   }
 
   /** The executor sends each attempt's own request, after the interceptors have run. */
@@ -78,7 +78,11 @@ final class ApacheHttp4Advice {
     if (recording == null || request.getRequestLine().getMethod().equals("CONNECT")) {
       return null;
     }
-    request.setHeader(CausalContext.HEADER_NAME, recording.call().formatContextHeader());
+    String context = recording.exchange().admitContext(captureHeaders(request));
+    request.removeHeaders(CausalContext.HEADER_NAME);
+    if (context != null) {
+      request.addHeader(CausalContext.HEADER_NAME, context);
+    }
     recording.exchange().writeBaggage(listBaggage(request), value -> setBaggage(request, value));
     if (request instanceof HttpEntityEnclosingRequest enclosing && enclosing.getEntity() != null) {
       Header encoding = request.getFirstHeader("content-encoding");

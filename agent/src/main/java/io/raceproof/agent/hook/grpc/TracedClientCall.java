@@ -69,10 +69,10 @@ final class TracedClientCall<Q, R> extends SimpleForwardingClientCall<Q, R> {
     if (call == null) {
       return null;
     }
-    MetadataCapture.setHeader(headers, CausalContext.HEADER_NAME, call.formatContextHeader());
     String target = RequestHead.formatTarget(authority, 443);
     RequestHead head = MetadataCapture.describeRequest(target, method, headers);
     ClientExchange exchange = new ClientExchange(call, head);
+    MetadataCapture.setHeader(headers, CausalContext.HEADER_NAME, exchange.admitContext());
     exchange.writeBaggage(
         MetadataCapture.listValues(headers, Baggage.HEADER_NAME),
         value -> MetadataCapture.setHeader(headers, Baggage.HEADER_NAME, value));

@@ -16,12 +16,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** An application's request, with the context header added and the body captured as it is sent. */
 final class TracedRequest extends HttpRequest {
   private final HttpRequest original;
   private final ClientExchange exchange;
-  private final String context;
+  private final @Nullable String context;
   private final boolean blocking;
 
   TracedRequest(HttpRequest original, Call call, boolean blocking) {
@@ -34,7 +35,7 @@ final class TracedRequest extends HttpRequest {
     exchange
         .getRequestBody()
         .expectLength(original.bodyPublisher().map(BodyPublisher::contentLength).orElse(0L));
-    context = call.formatContextHeader();
+    context = exchange.admitContext();
   }
 
   boolean isBlocking() {
@@ -82,7 +83,8 @@ final class TracedRequest extends HttpRequest {
   public HttpHeaders headers() {
     Map<String, List<String>> fields = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     fields.putAll(original.headers().map());
-    fields.put(CausalContext.HEADER_NAME, List.of(context));
+    fields.compute(
+        CausalContext.HEADER_NAME, (name, old) -> context == null ? null : List.of(context));
     exchange.writeBaggage(
         fields.getOrDefault(Baggage.HEADER_NAME, List.of()),
         value ->

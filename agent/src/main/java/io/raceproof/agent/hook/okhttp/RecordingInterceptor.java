@@ -129,7 +129,7 @@ final class RecordingInterceptor implements Interceptor {
         : ResponseBody.create(body.contentType(), body.contentLength(), source);
   }
 
-  private static HeaderCapture captureHeaders(Headers headers) {
+  static HeaderCapture captureHeaders(Headers headers) {
     HeaderCapture capture = new HeaderCapture();
     for (int index = 0; index < headers.size(); index++) {
       capture.add(headers.name(index), headers.value(index));

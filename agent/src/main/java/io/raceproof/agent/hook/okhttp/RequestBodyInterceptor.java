@@ -4,6 +4,7 @@ import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.http.ClientExchange;
 import io.raceproof.agent.util.WeakIdentityMap;
 import io.raceproof.protocol.clock.Baggage;
+import io.raceproof.protocol.clock.CausalContext;
 import java.io.IOException;
 import okhttp3.FormBody;
 import okhttp3.Interceptor;
@@ -57,6 +58,9 @@ final class RequestBodyInterceptor implements Interceptor {
     if (body != null && !(body instanceof FormBody)) {
       exchange.noteRequestEncoding(request.header(CONTENT_ENCODING));
       builder.method(request.method(), new CapturingBody(body, exchange));
+    }
+    if (exchange.admitContext(RecordingInterceptor.captureHeaders(request.headers())) == null) {
+      builder.removeHeader(CausalContext.HEADER_NAME);
     }
     exchange.writeBaggage(
         request.headers(Baggage.HEADER_NAME),

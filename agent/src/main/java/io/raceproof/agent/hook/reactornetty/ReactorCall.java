@@ -44,10 +44,6 @@ final class ReactorCall {
     return !responded;
   }
 
-  String formatContextHeader() {
-    return call.formatContextHeader();
-  }
-
   /** Only the first call's {@code headers} count. */
   ClientExchange obtainExchange(Iterable<Map.Entry<String, String>> headers) {
     return obtainExchange(captureHeaders(headers));

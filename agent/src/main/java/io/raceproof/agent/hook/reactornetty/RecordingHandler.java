@@ -97,7 +97,10 @@ final class RecordingHandler extends ChannelDuplexHandler {
   private void recordRequest(Object message) {
     if (message instanceof HttpRequest request) {
       call.obtainExchange(request.headers()).getRequestBody().reset();
-      request.headers().set(CausalContext.HEADER_NAME, call.formatContextHeader());
+      String context = call.getExchange().admitContext();
+      request
+          .headers()
+          .set(CausalContext.HEADER_NAME, context == null ? List.of() : List.of(context));
       call.getExchange()
           .writeBaggage(
               request.headers().getAll(Baggage.HEADER_NAME),

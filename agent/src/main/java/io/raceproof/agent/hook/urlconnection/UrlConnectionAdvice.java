@@ -68,7 +68,10 @@ final class UrlConnectionAdvice {
                   RequestHead.formatUri(url.getPath(), url.getQuery()),
                   HeaderCapture.of(connection.getRequestProperties())));
       progress.exchange.getRequestBody().markEnd();
-      connection.setRequestProperty(CausalContext.HEADER_NAME, call.formatContextHeader());
+      String context = progress.exchange.admitContext();
+      if (context != null) {
+        connection.setRequestProperty(CausalContext.HEADER_NAME, context);
+      }
     }
   }
 
