@@ -1,9 +1,11 @@
 package com.example.safety;
 
+import com.sun.management.ThreadMXBean;
 import io.lettuce.core.RedisClient;
 import io.lettuce.core.RedisURI;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -169,8 +171,14 @@ final class ReactorCases {
     }
   }
 
-  /** The body's parts share one array, and would not fit into the heap if they were merged. */
+  /** Also returns whether the event loops have left the body's parts unmerged. */
   private static Object echoCompositeBody(Environment environment, int size) {
+    // The first exchange loads classes.
+    var unused = exchangeCompositeBodies();
+    return exchangeCompositeBodies();
+  }
+
+  private static Object exchangeCompositeBodies() {
     DisposableServer server =
         HttpServer.create()
             .host("127.0.0.1")
@@ -184,22 +192,33 @@ final class ReactorCases {
                                 () -> response.send(Mono.just(createCompositeBody())).then())))
             .bindNow();
     try {
-      return Objects.requireNonNull(
-          HttpClient.create()
-              .post()
-              .uri("http://127.0.0.1:" + server.port())
-              .send(Mono.fromSupplier(ReactorCases::createCompositeBody))
-              .responseContent()
-              .map(chunk -> (long) chunk.readableBytes())
-              .reduce(Long::sum)
-              .block());
+      long startBytes = sumEventLoopAllocations();
+      long length =
+          Objects.requireNonNull(
+              HttpClient.create()
+                  .post()
+                  .uri("http://127.0.0.1:" + server.port())
+                  .send(Mono.fromSupplier(ReactorCases::createCompositeBody))
+                  .responseContent()
+                  .map(chunk -> (long) chunk.readableBytes())
+                  .reduce(Long::sum)
+                  .block());
+      return List.of(length, sumEventLoopAllocations() - startBytes < length * 3 / 4);
     } finally {
       server.disposeNow();
     }
   }
 
+  private static long sumEventLoopAllocations() {
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    return Thread.getAllStackTraces().keySet().stream()
+        .filter(thread -> thread.getName().startsWith("reactor-http"))
+        .mapToLong(thread -> threads.getThreadAllocatedBytes(thread.getId()))
+        .sum();
+  }
+
   private static ByteBuf createCompositeBody() {
-    ByteBuf[] parts = new ByteBuf[160];
+    ByteBuf[] parts = new ByteBuf[64];
     ByteBuffer shared = ByteBuffer.allocateDirect(1 << 20);
     Arrays.setAll(parts, index -> Unpooled.wrappedBuffer(shared.duplicate()));
     return Unpooled.wrappedBuffer(parts.length, parts);

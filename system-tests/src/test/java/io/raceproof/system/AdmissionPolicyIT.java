@@ -93,14 +93,15 @@ class AdmissionPolicyIT extends ServiceFixture {
     return createObject(
         "apiVersion: v1\nkind: Pod\n"
             + formatTemplate(podFields, containerFields).replace(", spec:", "\nspec:"),
-        "--dry-run=server");
+        "server");
   }
 
   private JsonNode createPatchedPod(String containerFields) throws IOException {
     createObject(
         "apiVersion: apps/v1\nkind: Deployment\nmetadata: {name: cards}\nspec: {selector: {matchLabels: {app: cards}}, template: {"
             + formatTemplate("", containerFields)
-            + "}}");
+            + "}}",
+        "none");
     ObjectNode pod =
         (ObjectNode)
             Json.MAPPER
@@ -113,8 +114,7 @@ class AdmissionPolicyIT extends ServiceFixture {
                         "--patch-file",
                         deployDirectory.resolve("agent-patch.yaml")))
                 .at("/spec/template");
-    return createObject(
-        pod.put("apiVersion", "v1").put("kind", "Pod").toString(), "--dry-run=server");
+    return createObject(pod.put("apiVersion", "v1").put("kind", "Pod").toString(), "server");
   }
 
   private static String formatTemplate(String podFields, String containerFields) {
@@ -200,7 +200,7 @@ class AdmissionPolicyIT extends ServiceFixture {
     awaitWhileRunning().untilAsserted(() -> runKubectl("get", "--raw=/readyz"));
   }
 
-  private JsonNode createObject(String manifest, Object... options) throws IOException {
+  private JsonNode createObject(String manifest, String dryRun) throws IOException {
     return Json.MAPPER.readTree(
         runKubectl(
             "create",
@@ -208,7 +208,7 @@ class AdmissionPolicyIT extends ServiceFixture {
             "--validate=false",
             "--filename",
             Files.writeString(directory.resolve("object.yaml"), manifest),
-            List.of(options)));
+            "--dry-run=" + dryRun));
   }
 
   private String runKubectl(Object... arguments) throws IOException {

@@ -56,8 +56,10 @@ public final class ContextHeaders {
     return (fieldCount - 1) % FIELD_LIMIT_STEP < FIELD_LIMIT_STEP - FIELD_MARGIN_COUNT;
   }
 
+  /** A server may count a little less, as without the request line. */
   private static long estimateLimitBytes(int headBytes) {
-    return Math.max(MIN_HEAD_LIMIT_BYTES, Long.highestOneBit(headBytes) * 2);
+    return Math.max(
+        MIN_HEAD_LIMIT_BYTES, Long.highestOneBit(Math.max(0, headBytes - HEAD_MARGIN_BYTES)) * 2);
   }
 
   /** Declares a gap in place of a {@code context} that is too long. */

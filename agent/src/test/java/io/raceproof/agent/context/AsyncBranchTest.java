@@ -9,7 +9,6 @@ import io.raceproof.protocol.clock.HybridClock;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.redaction.Redactor;
 import java.lang.management.ManagementFactory;
-import java.lang.ref.Reference;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
@@ -18,6 +17,7 @@ class AsyncBranchTest implements Backend {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
   private final HybridClock clock = HybridClock.createSystemClock();
+  private final Object future = new Object();
 
   /** The parent is paused between taking its lock and joining the child, which forks meanwhile. */
   @Test
@@ -29,7 +29,6 @@ class AsyncBranchTest implements Backend {
           AsyncContext parent =
               AsyncContext.createForEntry(requireNonNull(Tracer.getCurrentTask()));
           AsyncContext child = parent.forkBranch();
-          Object future = new Object();
           child.attachToHandle(future);
           Semaphore resumption = new Semaphore(0);
           parent.addResult(joiner -> resumption.acquireUninterruptibly());
@@ -45,7 +44,6 @@ class AsyncBranchTest implements Backend {
               .atMost(TIMEOUT)
               .failFast(() -> ManagementFactory.getThreadMXBean().findDeadlockedThreads() != null)
               .until(() -> !joining.isAlive() && !forking.isAlive());
-          Reference.reachabilityFence(future);
         });
   }
 
