@@ -406,6 +406,10 @@
                   <shadedPattern>io.raceproof.agent.hook.jdbc.JdbcValues</shadedPattern>
                 </relocation>
                 <relocation>
+                  <pattern>io.raceproof.stores.sql.model.CatalogSession</pattern>
+                  <shadedPattern>io.raceproof.agent.hook.jdbc.CatalogSession</shadedPattern>
+                </relocation>
+                <relocation>
                   <pattern>io.raceproof.stores.sql.model.ConstraintReader</pattern>
                   <shadedPattern>io.raceproof.agent.hook.jdbc.ConstraintReader</shadedPattern>
                 </relocation>

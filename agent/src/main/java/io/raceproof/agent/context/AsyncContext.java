@@ -369,6 +369,11 @@ public final class AsyncContext implements SampledAccount.Member, Resumption {
     }
   }
 
+  /** Notes that this context polls a queue, whose messages start no delivery in its callbacks. */
+  void notePoll() {
+    branch.owner.markPolling();
+  }
+
   /** Charges {@code bytes} until the task that owns this context ends. */
   boolean tryChargeRequest(int bytes) {
     Task task = branch.owner.getTask();

@@ -26,6 +26,7 @@ final class AsyncOwner {
   private final long createdNanos = System.nanoTime();
   private volatile @Nullable Task task;
   private volatile boolean unknown;
+  private volatile boolean polling;
 
   /** A root's is replaced only before its first task, when its branches have no state. */
   private volatile Object lock = this;
@@ -80,6 +81,11 @@ final class AsyncOwner {
     unknown = true;
   }
 
+  /** Declares that the tree fetches messages, so that requests may cause its other operations. */
+  void markPolling() {
+    getRoot().polling = true;
+  }
+
   boolean isUnknown() {
     return unknown || this == OVERFLOW || (outer != null && outer.isUnknown());
   }
@@ -103,7 +109,7 @@ final class AsyncOwner {
     if (this == OVERFLOW) {
       backend.countUnwatched("agent", "operation past the limits of concurrent branches");
       backend.reportLoss(Gap.Cause.BUFFER_FULL);
-    } else if (isUnknown()) {
+    } else if (isUnknown() || getRoot().polling) {
       // It may repair or cause a race, so it raises an alert and voids a replay.
       backend.reportHookFailure(
           LIBRARY, UnwatchedOperation.NO_HOOK_PREFIX + "operation of an unknown request");

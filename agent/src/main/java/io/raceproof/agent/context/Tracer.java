@@ -219,6 +219,10 @@ public final class Tracer {
   /** Ends the previous poll's iteration. */
   static void beginPoll() {
     Activation top = ThreadContext.peekTop();
+    AsyncContext context = top.getContext();
+    if (context != null && context.getTraceId() == 0) {
+      context.notePoll();
+    }
     if (top.jobRun != null) {
       top.jobRun.beginPoll(top.iteration == null ? null : top.iteration.task());
     }

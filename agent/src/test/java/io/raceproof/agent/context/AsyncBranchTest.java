@@ -1,6 +1,7 @@
 package io.raceproof.agent.context;
 
 import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.raceproof.agent.site.SiteCapture;
@@ -10,6 +11,8 @@ import io.raceproof.protocol.event.Origin;
 import io.raceproof.redaction.Redactor;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
 
@@ -17,6 +20,7 @@ class AsyncBranchTest implements Backend {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
   private final HybridClock clock = HybridClock.createSystemClock();
+  private final List<String> unwatched = new ArrayList<>();
   private final Object future = new Object();
 
   /** The parent is paused between taking its lock and joining the child, which forks meanwhile. */
@@ -47,6 +51,19 @@ class AsyncBranchTest implements Backend {
         });
   }
 
+  @Test
+  void operationOfASubscriptionThatPollsAQueueIsOfAnUnknownRequest() {
+    AgentRuntime.initialize(this, Redactor.DISABLED, SiteCapture.StackWeaver.NONE);
+    AsyncContext subscription = AsyncContext.forkCurrent();
+    try (Activation ignored = subscription.forkBranch().activate()) {
+      Tracer.beginPoll();
+    }
+
+    subscription.forkBranch().countUnrecordedOperation();
+
+    assertThat(unwatched).singleElement().asString().contains("operation of an unknown request");
+  }
+
   private static Thread startThread(Runnable body) {
     Thread thread = new Thread(body);
     thread.setDaemon(true);
@@ -68,5 +85,7 @@ class AsyncBranchTest implements Backend {
   public void emit(DeferredEvent event) {}
 
   @Override
-  public void countUnwatched(String library, String description) {}
+  public void countUnwatched(String library, String description) {
+    unwatched.add(description);
+  }
 }

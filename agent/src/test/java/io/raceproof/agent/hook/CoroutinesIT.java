@@ -91,4 +91,13 @@ class CoroutinesIT {
 
     MarkedTrace.assertUnattributed(app, "foreign");
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"select", "dropping"})
+  void workerBehindAnyFormOfChannelIsCountedInsteadOfAttributed(String kind) throws Exception {
+    MarkedTrace.post(app, "/start-worker/" + kind).waitForMark("own-" + kind);
+    app.post("/feed-channel/" + kind, "");
+
+    MarkedTrace.assertUnattributed(app, "foreign-" + kind);
+  }
 }

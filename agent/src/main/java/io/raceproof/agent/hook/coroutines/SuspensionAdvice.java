@@ -21,6 +21,7 @@ final class SuspensionAdvice {
   private static final String JOB = PACKAGE + "JobSupport";
   private static final String AWAIT_ALL = PACKAGE + "AwaitAll";
   private static final String CHANNEL = PACKAGE + "channels.BufferedChannel";
+  private static final String STATE_FLOW = PACKAGE + "flow.StateFlowImpl";
   private static final String SHARED_FLOW = PACKAGE + "flow.SharedFlowImpl";
 
   private SuspensionAdvice() {}
@@ -78,16 +79,39 @@ final class SuspensionAdvice {
   }
 
   @Before(
-      type = {CHANNEL, SHARED_FLOW, PACKAGE + "channels.AbstractChannel"},
-      method = {"receive(", "receiveCatching-JP2dKIU(", "iterator(", "collect("},
+      type = {CHANNEL, SHARED_FLOW, STATE_FLOW, PACKAGE + "channels.AbstractChannel"},
+      method = {
+        "receive(",
+        "receiveCatching-JP2dKIU(",
+        "tryReceive-PtdJZtk(",
+        "getOnReceive(",
+        "getOnReceiveCatching(",
+        "iterator(",
+        "collect("
+      },
       optional = true)
   static void addConsumer(@This Object source) {
     SharedSources.addConsumer(source, AsyncContext.getCurrent());
   }
 
   @Before(
-      type = {CHANNEL, SHARED_FLOW, PACKAGE + "channels.AbstractSendChannel"},
-      method = {"send(", "trySend-JP2dKIU(", "emit(", "tryEmit("},
+      type = {
+        CHANNEL,
+        SHARED_FLOW,
+        STATE_FLOW,
+        PACKAGE + "channels.ConflatedBufferedChannel",
+        PACKAGE + "channels.AbstractSendChannel"
+      },
+      method = {
+        "send(",
+        "trySend-JP2dKIU(",
+        "getOnSend(",
+        "sendBroadcast$kotlinx_coroutines_core(",
+        "emit(",
+        "tryEmit(",
+        "setValue(",
+        "compareAndSet("
+      },
       optional = true)
   static void sendElement(@This Object source) {
     SharedSources.sendElement(source);

@@ -22,10 +22,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param product {@code postgresql}, {@code mariadb} or {@code mysql}
  */
-record JdbcUrl(String product, String host, int port, String database, String query) {
+record JdbcUrl(
+    String product, String host, int port, String database, String query, boolean hasSeveralHosts) {
   private static final Pattern FORMAT =
       Pattern.compile(
-          "jdbc:(?<product>postgresql|mariadb|mysql)(?::\\w+)?://(?:[^/?]*@)?(?<host>\\[[^]]+]|[\\w.-]*)(?::(?<port>\\d{1,5}))?(?:,[^/?]*)?(?:/(?<database>[^?]*))?(?:\\?(?<query>.*))?");
+          "jdbc:(?<product>postgresql|mariadb|mysql)(?::\\w+)?://(?:[^/?]*@)?(?<host>\\[[^]]+]|[\\w.-]*)(?::(?<port>\\d{1,5}))?(?<others>,[^/?]*)?(?:/(?<database>[^?]*))?(?:\\?(?<query>.*))?");
 
   /** An option that overrides the database in the URL's path. */
   private static final Pattern DATABASE_OPTION =
@@ -52,7 +53,8 @@ record JdbcUrl(String product, String host, int port, String database, String qu
         URLDecoder.decode(
             option.find() ? option.group(1) : requireNonNullElse(url.group("database"), ""),
             StandardCharsets.UTF_8),
-        query);
+        query,
+        url.group("others") != null);
   }
 
   static boolean appliesInSandbox(String option) {

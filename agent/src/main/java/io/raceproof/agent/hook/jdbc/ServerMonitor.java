@@ -12,6 +12,7 @@ import java.sql.SQLException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,9 @@ final class ServerMonitor {
   /** Applies if the server counts logins, of which each probe takes one. */
   private static final long METERED_INTERVAL_MILLIS = 600_000;
 
+  /** Counts the moves of any account's connections to another host. */
+  private static final AtomicLong RECONNECT_COUNT = new AtomicLong();
+
   private final JdbcUrl url;
   private final CatalogAccount account;
   private final AtomicBoolean probing = new AtomicBoolean();
@@ -34,6 +38,10 @@ final class ServerMonitor {
   private final long creationMillis = readClockMillis();
   private volatile @Nullable ServerDescription description;
   private volatile long nextProbeMillis = Long.MIN_VALUE;
+  private volatile long seenReconnectCount = RECONNECT_COUNT.get();
+
+  /** Whether something has happened since the start of the last successful probe. */
+  private volatile boolean stale;
 
   /** Confined to the thread that has set {@link #probing}. */
   private long backoffMillis = PROBE_INTERVAL_MILLIS;
@@ -48,13 +56,41 @@ final class ServerMonitor {
     return description;
   }
 
-  boolean isProbing() {
-    return probing.get();
+  static void noteReconnect() {
+    RECONNECT_COUNT.incrementAndGet();
   }
 
-  /** Starts a probe unless one is running or has just ended. Never waits. */
+  /** Whether a requested probe has not succeeded yet. */
+  boolean isProbing() {
+    return stale || probing.get();
+  }
+
+  /**
+   * Call it for each command. Returns false if a gap must replace its event, because the server may
+   * have an identity that this process does not know yet.
+   */
+  boolean checkIdentity(SqlEndpoint endpoint, boolean writes) {
+    boolean failingOver = endpoint.isFailingOver();
+    long reconnectCount = RECONNECT_COUNT.get();
+    if (failingOver
+        || (writes && endpoint.isPromotable())
+        || (reconnectCount != seenReconnectCount && url.hasSeveralHosts())) {
+      seenReconnectCount = reconnectCount;
+      stale = true;
+    }
+    resumeProbe();
+    return !(failingOver && writes);
+  }
+
+  /** Has the server asked again, as soon as the rate of probes allows. Never waits. */
   void requestProbe() {
-    if (readClockMillis() >= nextProbeMillis && probing.compareAndSet(false, true)) {
+    stale = true;
+    resumeProbe();
+  }
+
+  /** Starts a requested probe, unless one is running or has just ended. */
+  void resumeProbe() {
+    if (stale && readClockMillis() >= nextProbeMillis && probing.compareAndSet(false, true)) {
       try {
         CatalogThread.startTask(this::runProbe);
       } catch (RuntimeException | Error failure) {
@@ -86,12 +122,14 @@ final class ServerMonitor {
   private void runProbe() {
     try (Activation ignored = Tracer.suppress()) {
       try {
+        stale = false;
         probeServer();
         backoffMillis = PROBE_INTERVAL_MILLIS;
         nextProbeMillis =
             readClockMillis()
                 + (account.countsLogins() ? METERED_INTERVAL_MILLIS : PROBE_INTERVAL_MILLIS);
       } catch (Exception | Error failure) {
+        stale = true;
         nextProbeMillis = readClockMillis() + backoffMillis;
         backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
         if (description == null) {

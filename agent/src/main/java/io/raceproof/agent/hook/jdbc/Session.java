@@ -90,7 +90,7 @@ final class Session {
     boolean settled = !monitor.isProbing();
     ServerDescription latest = monitor.getDescription();
     if (latest == null) {
-      monitor.requestProbe();
+      monitor.resumeProbe();
       return;
     }
     if (!latest.equals(description)) {
@@ -241,7 +241,8 @@ final class Session {
 
   @Nullable Object endTransaction(Kind kind, DriverCall call) throws Throwable {
     Transaction ended = transaction;
-    SqlCommand command = createCommand(kind);
+    SqlCommand command =
+        createCommand(kind, createTables(Map.of()), ended != null && !ended.getWrites().isEmpty());
     transaction = null;
     explicitlyBegun = false;
     resetIsolation();
@@ -379,12 +380,18 @@ final class Session {
   }
 
   private SqlCommand createCommand(Kind kind, WrittenTables tables) {
+    return createCommand(kind, tables, tables.hasNamedTable());
+  }
+
+  private SqlCommand createCommand(Kind kind, WrittenTables tables, boolean writes) {
     long transactionId = transaction == null ? 0 : transaction.getId();
     if (endpoint == null) {
       return new SqlCommand(
           new SqlContent.Header(
               identity, new SqlSession(server, transactionId, snapshotReads), kind, tables, true));
     }
+    boolean known =
+        connector == null || connector.getServerMonitor().checkIdentity(endpoint, writes);
     SqlEndpoint.Target target = endpoint.getTarget();
     return new SqlCommand(
         new SqlContent.Header(
@@ -394,7 +401,7 @@ final class Session {
             new SqlSession(server.withRoute(target.route()), transactionId, snapshotReads),
             kind,
             tables,
-            false));
+            !known));
   }
 
   private void resetIsolation() {

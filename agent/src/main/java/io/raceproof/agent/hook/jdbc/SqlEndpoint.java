@@ -1,6 +1,7 @@
 package io.raceproof.agent.hook.jdbc;
 
 import io.raceproof.stores.sql.model.CatalogSession;
+import io.raceproof.stores.sql.model.SqlDialect;
 import io.raceproof.stores.sql.model.SqlIdentity;
 import io.raceproof.stores.sql.model.SqlRoute;
 import java.sql.Connection;
@@ -16,8 +17,8 @@ import java.util.regex.Pattern;
  */
 final class SqlEndpoint {
   private static final int MAX_ENDPOINT_COUNT = 4096;
-  private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
   private static final Duration REFUSAL_BACKOFF = Duration.ofMinutes(1);
+  private static final Duration FAILOVER_TIMEOUT = Duration.ofMinutes(2);
   private static final Map<SqlIdentity, SqlEndpoint> ENDPOINTS = new ConcurrentHashMap<>();
 
   /** A lost connection, a rollback, exhausted resources, or a canceled statement. */
@@ -26,6 +27,7 @@ final class SqlEndpoint {
   private final SqlIdentity address;
   private volatile Target target;
   private volatile long nextProbeMillis;
+  private volatile long failoverEndMillis;
 
   /** The store identity, and the route to it. */
   record Target(SqlIdentity identity, SqlRoute route) {}
@@ -55,20 +57,36 @@ final class SqlEndpoint {
     return address;
   }
 
+  /** Whether a promotion would change the identity, as it does on MariaDB and MySQL. */
+  boolean isPromotable() {
+    SqlRoute.Role role = target.route.role();
+    return address.dialect() == SqlDialect.MYSQL
+        && (role == SqlRoute.Role.REPLICA || role == SqlRoute.Role.UNATTRIBUTED_REPLICA);
+  }
+
+  /** Whether the URL has recently moved from a primary to a replica that awaits its promotion. */
+  boolean isFailingOver() {
+    return isPromotable() && System.currentTimeMillis() < failoverEndMillis;
+  }
+
   Target getTarget() {
     return target;
   }
 
   /**
-   * Asks the server for its identity, unless that was just done. {@code connection} must be the
+   * Asks the server for its identity, unless it has just refused. {@code connection} must be the
    * agent's own, and new.
    */
   void refreshTarget(Connection connection) throws SQLException {
     long nowMillis = System.currentTimeMillis();
     if (nowMillis >= nextProbeMillis) {
       try {
-        target = IdentityProbe.probeTarget(connection, address);
-        nextProbeMillis = nowMillis + PROBE_INTERVAL.toMillis();
+        Target probed = IdentityProbe.probeTarget(connection, address);
+        if (target.route.role() == SqlRoute.Role.PRIMARY
+            && probed.route.role() != SqlRoute.Role.PRIMARY) {
+          failoverEndMillis = nowMillis + FAILOVER_TIMEOUT.toMillis();
+        }
+        target = probed;
       } catch (SQLException refusal) {
         if (connection.isClosed()) {
           throw refusal;

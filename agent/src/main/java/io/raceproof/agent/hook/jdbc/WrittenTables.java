@@ -24,6 +24,11 @@ record WrittenTables(
     Function<String, TableLinks> links,
     long commandMillis) {
 
+  /** Whether a statement that has a model writes a table. */
+  boolean hasNamedTable() {
+    return monitorsByTable.size() > (monitorsByTable.containsKey("") ? 1 : 0);
+  }
+
   /** Gives an INSERT without a column list the names of its table's identifiers. */
   Execution nameInsertedColumns(Execution execution) {
     if (!execution.model().hasPositionalCells()) {

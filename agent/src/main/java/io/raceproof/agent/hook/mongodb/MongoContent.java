@@ -11,6 +11,7 @@ import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.redaction.Redactor;
 import io.raceproof.redaction.mongodb.MongoRedaction;
+import io.raceproof.stores.mongodb.model.CollectionSchema;
 import io.raceproof.stores.mongodb.model.Document;
 import io.raceproof.stores.mongodb.model.JsonCodec;
 import io.raceproof.stores.mongodb.model.MongoClassifier;
@@ -21,6 +22,7 @@ import io.raceproof.stores.mongodb.model.Replies;
 import io.raceproof.stores.mongodb.model.WireMessage;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * The bytes of one command, which are decoded, redacted and classified off the request's thread.
@@ -43,12 +45,11 @@ record MongoContent(
 
   @Override
   public EventContent createContent(Redactor redactor) {
-    boolean hasSchema =
-        MongoCommand.isWrite(message.getName()) && !AgentRuntime.getBackend().isReplay();
-    return buildContent(
-        redactor,
-        hasSchema ? endpoint.schemas().awaitSchema(message.getNamespace()) : Bytes.EMPTY,
-        MongoContent::countUnwatched);
+    Bytes schema =
+        AgentRuntime.getBackend().isReplay()
+            ? Bytes.EMPTY
+            : endpoint.schemas().awaitSchema(message.getNamespace());
+    return buildContent(redactor, schema, MongoContent::countUnwatched);
   }
 
   /**
@@ -76,6 +77,7 @@ record MongoContent(
   private EventContent buildContent(Redactor redactor, Bytes schema, Consumer<String> unwatched) {
     WireMessage.Content request = message.decodeContent();
     MongoCommand command = redactCommand(request, redactor, unwatched);
+    String viewSource = CollectionSchema.findViewSource(schema);
     Operation operation =
         new Operation(
             Protocol.MONGODB,
@@ -87,10 +89,22 @@ record MongoContent(
                     endpoint.address(),
                     endpoint.hostName(),
                     request.transaction(),
-                    schema,
+                    MongoCommand.isWrite(message.getName()) || !viewSource.isEmpty()
+                        ? schema
+                        : Bytes.EMPTY,
                     command.hasUnmodeledWrites())
                 .toBytes());
     List<Access> accesses = MongoClassifier.classifyCommand(getStore(), command, unwatched);
+    if (!viewSource.isEmpty()) {
+      unwatched.accept("fields that the view " + command.getCollection() + " computes or renames");
+      accesses =
+          Stream.concat(
+                  accesses.stream(),
+                  MongoClassifier.classifyCommand(
+                      getStore(), command.withCollection(viewSource), description -> {})
+                      .stream())
+              .toList();
+    }
     if (command.endsTransaction()) {
       accesses = listSettledAccesses(redactor, command.mayHaveCommitted());
     } else if (!request.transaction().isEmpty()) {

@@ -70,6 +70,7 @@ final class CommandCall implements RedisCall, ContentSource {
   private long replyBytes;
   private String store;
   private boolean identityPending;
+  private boolean storeUnknown;
   private @Nullable AnsweredProbe answeredProbe;
   private volatile boolean ended;
 
@@ -235,7 +236,9 @@ final class CommandCall implements RedisCall, ContentSource {
   @Override
   public EventContent createContent(Redactor redactor) {
     if (identityPending) {
-      endpoint.getServer().awaitProbe();
+      ServerIdentity server = endpoint.getServer();
+      server.awaitName();
+      storeUnknown = server.isProvisional();
       store = endpoint.getStore();
     }
     RedisRedaction redaction = ScriptCache.createRedaction(redactor);
@@ -258,6 +261,11 @@ final class CommandCall implements RedisCall, ContentSource {
                 listAccesses(redactedRequest, effects, key -> redaction.redactBytes(null, key)),
                 redactedPreImage)),
         RedisClassifier.listMessageLinks(effects));
+  }
+
+  @Override
+  public boolean isStoreUnknown() {
+    return storeUnknown;
   }
 
   @Override
@@ -320,7 +328,7 @@ final class CommandCall implements RedisCall, ContentSource {
     ended = true;
     answeredProbe = null;
     completion = outcome;
-    identityPending = endpoint.getServer().isProbing();
+    identityPending = endpoint.getServer().isProbing() || endpoint.getServer().isProvisional();
     store = endpoint.getStore();
     // The task's next step needs its locks at once.
     if (RedisClassifier.mayAcquireLock(request) || step.getTask().holdsLock()) {

@@ -32,6 +32,8 @@ final class ProbeConnection {
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final long FAILURE_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long REFUSAL_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(60);
+  private static final long MIN_SOCKET_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long LIMIT_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final RedisCommand PING = RedisCommand.of("PING");
 
   /** Guarded by itself. */
@@ -60,12 +62,18 @@ final class ProbeConnection {
   private final List<Probe> queuedProbes = new ArrayList<>();
   private long retryNanos = System.nanoTime();
   private boolean closed;
+  private long limitCheckNanos = System.nanoTime() - LIMIT_CHECK_INTERVAL_NANOS;
 
   private volatile boolean responsive = true;
   private volatile boolean distant;
+  private volatile boolean crowded;
+
+  /** When the service last connected. Written under {@link #CONNECTIONS}. */
+  private volatile long serviceConnectNanos;
 
   // Confined to the connection's thread.
   private @Nullable ProbeSocket socket;
+  private long socketOpenNanos;
   private long minRoundTripNanos = Long.MAX_VALUE;
   private long roundTripCount;
 
@@ -87,6 +95,9 @@ final class ProbeConnection {
         thread.setContextClassLoader(null);
         thread.start();
         CONNECTIONS.put(route.login(), connection);
+        connection.serviceConnectNanos = route.connectNanos();
+      } else if (connection != null && route.connectNanos() - connection.serviceConnectNanos > 0) {
+        connection.serviceConnectNanos = route.connectNanos();
       }
       return connection;
     }
@@ -99,6 +110,20 @@ final class ProbeConnection {
     } else {
       queuedProbes.add(probe);
       notifyAll();
+    }
+  }
+
+  /**
+   * Queues {@code query}, an {@code INFO clients}, periodically and after the service has
+   * connected. Near the server's limit, the socket then stays open no longer.
+   */
+  synchronized void checkClientLimit(RedisCommand query) {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - retryNanos >= 0
+        && (nowNanos - limitCheckNanos >= LIMIT_CHECK_INTERVAL_NANOS
+            || serviceConnectNanos - limitCheckNanos > 0)) {
+      limitCheckNanos = nowNanos;
+      submitProbe(new Probe(query, reply -> crowded = ClientLimit.isNearlyReached(reply)));
     }
   }
 
@@ -138,6 +163,12 @@ final class ProbeConnection {
       for (List<Probe> probes = takeProbes(); !probes.isEmpty(); probes = takeProbes()) {
         try {
           executeProbes(probes);
+          if (crowded) {
+            crowded = false;
+            suspendProbes(LIMIT_CHECK_INTERVAL_NANOS);
+            AgentRuntime.getBackend()
+                .countUnwatched("redis", "probes of a server near its maxclients");
+          }
         } catch (IOException | RuntimeException | Error failure) {
           startBackoff(failure);
         } finally {
@@ -166,6 +197,11 @@ final class ProbeConnection {
   }
 
   private void executeProbes(List<Probe> probes) throws IOException {
+    // A proxy or a virtual address may lead the service's newer connections to another server.
+    if (serviceConnectNanos - socketOpenNanos > 0
+        && System.nanoTime() - socketOpenNanos >= MIN_SOCKET_AGE_NANOS) {
+      closeSocket();
+    }
     ProbeSocket reused = socket;
     if (reused != null) {
       try {
@@ -177,6 +213,7 @@ final class ProbeConnection {
         closeSocket();
       }
     }
+    socketOpenNanos = System.nanoTime();
     ProbeSocket opened = ProbeSocket.openSocket(connector, login);
     socket = opened;
     measureProbes(opened, probes);
@@ -195,15 +232,19 @@ final class ProbeConnection {
 
   private void startBackoff(Throwable failure) {
     responsive = false;
-    closeSocket();
     boolean refused = failure instanceof ProbeSocket.LoginException;
-    synchronized (this) {
-      retryNanos = System.nanoTime() + (refused ? REFUSAL_BACKOFF_NANOS : FAILURE_BACKOFF_NANOS);
-      failQueuedProbes();
-    }
+    suspendProbes(refused ? REFUSAL_BACKOFF_NANOS : FAILURE_BACKOFF_NANOS);
     if (refused) {
       AgentRuntime.getBackend()
           .countUnwatched("redis", "probe connection refused: " + failure.getMessage());
+    }
+  }
+
+  private void suspendProbes(long durationNanos) {
+    closeSocket();
+    synchronized (this) {
+      retryNanos = System.nanoTime() + durationNanos;
+      failQueuedProbes();
     }
   }
 

@@ -9,8 +9,9 @@ import org.jspecify.annotations.Nullable;
  * How the agent reaches the database of one of the service's connections.
  *
  * @param connector null if the agent cannot repeat the connection's transport security
+ * @param connectNanos when the service opened its connection
  */
-record ProbeRoute(Login login, @Nullable ProbeConnector connector) {
+record ProbeRoute(Login login, @Nullable ProbeConnector connector, long connectNanos) {
   /**
    * Routes with equal logins share one {@link ProbeConnection}.
    *

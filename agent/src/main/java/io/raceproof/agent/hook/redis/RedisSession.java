@@ -37,6 +37,7 @@ public final class RedisSession {
   private static final Set<String> SETTING_COMMANDS = Set.of("SELECT", "AUTH", "HELLO", "RESET");
 
   private @Nullable RedisEndpoint endpoint;
+  private long connectNanos;
   private int database;
   private @Nullable QueuedOperations<RedisCommand> queuedCommands;
   private @Nullable QueuedOperations<Bytes> watchedKeys;
@@ -62,9 +63,14 @@ public final class RedisSession {
 
   public synchronized void setAddress(@Nullable SocketAddress address) {
     if (address instanceof InetSocketAddress inet) {
-      endpoint = new RedisEndpoint(inet, database);
-      route = null;
+      connectNanos = System.nanoTime();
+      setEndpoint(inet);
     }
+  }
+
+  private void setEndpoint(InetSocketAddress address) {
+    endpoint = new RedisEndpoint(address, database);
+    route = null;
   }
 
   /** Without a connector, the agent opens no connection for this session's probes. */
@@ -87,6 +93,7 @@ public final class RedisSession {
   public synchronized RedisSession copyLogin() {
     RedisSession copy = new RedisSession();
     copy.endpoint = endpoint;
+    copy.connectNanos = connectNanos;
     copy.database = database;
     copy.credentials = credentials;
     copy.connector = connector;
@@ -97,7 +104,7 @@ public final class RedisSession {
   public synchronized void selectDatabase(int index) {
     database = index;
     if (endpoint != null) {
-      setAddress(endpoint.getAddress());
+      setEndpoint(endpoint.getAddress());
     }
   }
 
@@ -123,7 +130,9 @@ public final class RedisSession {
     if (route == null) {
       route =
           new ProbeRoute(
-              new ProbeRoute.Login(endpoint.getAddress(), database, credentials), connector);
+              new ProbeRoute.Login(endpoint.getAddress(), database, credentials),
+              connector,
+              connectNanos);
     }
     return route;
   }

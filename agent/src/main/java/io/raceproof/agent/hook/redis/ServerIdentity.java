@@ -1,12 +1,15 @@
 package io.raceproof.agent.hook.redis;
 
 import io.raceproof.agent.context.AgentRuntime;
+import io.raceproof.emitter.Emitter;
 import io.raceproof.stores.redis.model.RedisCommand;
 import io.raceproof.stores.redis.model.RedisValue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -28,12 +31,23 @@ final class ServerIdentity {
   private static final RedisCommand SCRIPT =
       RedisCommand.of("EVAL", "return redis.call('INFO', 'replication')", 1, "raceproof");
 
+  private static final RedisCommand CLIENTS_INFO = RedisCommand.of("INFO", "clients");
+  private static final RedisCommand CLIENTS_SCRIPT =
+      RedisCommand.of("EVAL", "return redis.call('INFO', 'clients')", 1, "raceproof");
+
   private static final int MAX_ADDRESS_COUNT = 4096;
 
   private static final RedisCommand CLUSTER_NODES = RedisCommand.of("CLUSTER", "NODES");
   private static final Pattern CLUSTER_NODE = Pattern.compile("([0-9a-f]{40}) (\\S*:\\d+)@");
 
   private static final long REFUSAL_BACKOFF_SECONDS = 60;
+
+  /** Covers the timeout of the probe's connection. */
+  private static final long FIRST_NAME_TIMEOUT_MILLIS = ProbeConnector.TIMEOUT_MILLIS + 500;
+
+  /** After so many probes without a reply, the address stands for the server. */
+  private static final int MAX_FAILURE_COUNT = 3;
+
   private static final Map<String, ServerIdentity> BY_ADDRESS = new ConcurrentHashMap<>();
 
   /** Whether a client of this process has discovered a cluster. */
@@ -48,6 +62,12 @@ final class ServerIdentity {
   private volatile @Nullable ClusterSlots cluster;
   private volatile boolean clusterProbed;
   private volatile int refusedDatabase;
+
+  private final AtomicInteger failureCount = new AtomicInteger();
+  private volatile long firstNameDeadlineNanos;
+
+  /** Whether a probe has shown that the server tells this process no id. */
+  private volatile boolean nameless;
 
   private record SentProbe(ProbeConnection connection, Probe probe) {}
 
@@ -114,8 +134,29 @@ final class ServerIdentity {
     return sent != null && !sent.probe.isDone();
   }
 
+  /** Whether the name is the address, although other processes probably know an id. */
+  boolean isProvisional() {
+    return latestProbe != null && !nameless && name.equals(address);
+  }
+
+  /** As {@link #awaitProbe}. The emitter's thread waits longer for the first id, once. */
+  void awaitName() {
+    SentProbe sent = latestProbe;
+    if (sent == null || !isProvisional() || !Emitter.isEmitterThread()) {
+      awaitProbe();
+      return;
+    }
+    try {
+      var unused =
+          sent.probe.awaitEnd(
+              TimeUnit.NANOSECONDS.toMillis(firstNameDeadlineNanos - System.nanoTime()));
+    } catch (InterruptedException interruption) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
   /** Waits for the unanswered probe, if any, as far as its connection allows. */
-  void awaitProbe() {
+  private void awaitProbe() {
     SentProbe sent = latestProbe;
     if (sent != null) {
       sent.connection.awaitProbe(sent.probe);
@@ -128,8 +169,13 @@ final class ServerIdentity {
     }
     ProbeConnection connection = ProbeConnection.getOrOpen(route);
     if (connection == null) {
+      nameless = true;
       applyReply(null, second);
       return;
+    }
+    if (latestProbe == null) {
+      firstNameDeadlineNanos =
+          System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(FIRST_NAME_TIMEOUT_MILLIS);
     }
     // A connection answers in order, so the wait for the identity covers this probe.
     if (clusterProbesAllowed && acceptsKeylessCommands && !clusterProbed) {
@@ -139,6 +185,7 @@ final class ServerIdentity {
         new Probe(acceptsKeylessCommands ? INFO : SCRIPT, reply -> applyReply(reply, second));
     connection.submitProbe(probe);
     latestProbe = new SentProbe(connection, probe);
+    connection.checkClientLimit(acceptsKeylessCommands ? CLIENTS_INFO : CLIENTS_SCRIPT);
   }
 
   /** Returns the id of the primary that the server replaced, if this process has used that one. */
@@ -175,6 +222,9 @@ final class ServerIdentity {
     if (reply == null) {
       nextProbeSecond = second + 1;
       if (name.equals(address)) {
+        if (failureCount.incrementAndGet() >= MAX_FAILURE_COUNT) {
+          nameless = true;
+        }
         AgentRuntime.getBackend()
             .countUnwatched("redis", "identity of " + address + ", which the agent cannot reach");
       }
@@ -200,6 +250,7 @@ final class ServerIdentity {
     if (!acceptsKeylessCommands && (code.equals("MOVED") || code.equals("NOPERM"))) {
       allowKeylessCommands();
     } else if (code.isEmpty() || code.equals("ERR") || code.equals("NOPERM")) {
+      nameless = true;
       nextProbeSecond = second + REFUSAL_BACKOFF_SECONDS;
       AgentRuntime.getBackend()
           .countUnwatched(

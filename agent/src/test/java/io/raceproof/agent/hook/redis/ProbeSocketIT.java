@@ -25,6 +25,30 @@ class ProbeSocketIT {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   @Test
+  void probeGivesUpItsSlotNearTheClientLimit(@TempDir Path directory) throws IOException {
+    try (RedisProcess server = new RedisProcess(directory, "--maxclients", "4");
+        Jedis client = new Jedis(URI.create(server.getUri()), 60_000)) {
+      InetSocketAddress address =
+          new InetSocketAddress(InetAddress.getLoopbackAddress(), server.getPort());
+      ProbeRoute route =
+          new ProbeRoute(
+              new ProbeRoute.Login(address, 0, List.of(Bytes.ofUtf8(RedisProcess.PASSWORD))),
+              ProbeConnector.PLAINTEXT,
+              System.nanoTime());
+      ServerIdentity identity = ServerIdentity.of(address.toString());
+
+      await()
+          .atMost(TIMEOUT)
+          .until(
+              () -> {
+                identity.refreshName(route);
+                return !identity.getName().equals(address.toString())
+                    && client.clientList().lines().count() == 1;
+              });
+    }
+  }
+
+  @Test
   void clusterReplicaAnswersAProbe(@TempDir Path primaryDirectory, @TempDir Path replicaDirectory)
       throws IOException {
     int busPort = LoopbackPorts.findFreePort();

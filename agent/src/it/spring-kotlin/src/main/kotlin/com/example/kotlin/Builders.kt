@@ -10,6 +10,7 @@ import kotlinx.coroutines.Dispatchers
 import kotlinx.coroutines.asCoroutineDispatcher
 import kotlinx.coroutines.async
 import kotlinx.coroutines.awaitAll
+import kotlinx.coroutines.channels.BufferOverflow
 import kotlinx.coroutines.channels.Channel
 import kotlinx.coroutines.coroutineScope
 import kotlinx.coroutines.flow.collect
@@ -21,6 +22,7 @@ import kotlinx.coroutines.joinAll
 import kotlinx.coroutines.launch
 import kotlinx.coroutines.reactor.awaitSingle
 import kotlinx.coroutines.runBlocking
+import kotlinx.coroutines.selects.select
 import kotlinx.coroutines.suspendCancellableCoroutine
 import kotlinx.coroutines.withContext
 import kotlinx.coroutines.withTimeout
@@ -67,6 +69,27 @@ class Builders(private val environment: Environment) {
 
   @PostMapping("/feed-worker/{name}")
   suspend fun feedWorker(@PathVariable("name") name: String) = elements.send(name)
+
+  private val selectedElements = Channel<String>(Channel.UNLIMITED)
+  private val droppingElements = Channel<String>(16, BufferOverflow.DROP_OLDEST)
+
+  @PostMapping("/start-worker/{kind}")
+  suspend fun startWorker(@PathVariable("kind") kind: String) {
+    backgroundScope.launch {
+      if (kind == "select") {
+        while (true) mark(select { selectedElements.onReceive { it } })
+      }
+      for (name in droppingElements) mark(name)
+    }
+    findChannel(kind).send("own-$kind")
+  }
+
+  @PostMapping("/feed-channel/{kind}")
+  suspend fun feedChannel(@PathVariable("kind") kind: String) =
+    findChannel(kind).send("foreign-$kind")
+
+  private fun findChannel(kind: String) =
+    if (kind == "select") selectedElements else droppingElements
 
   @PostMapping("/queue-value/{name}")
   fun queueValue(@PathVariable("name") name: String) = queuedValues.add(name)

@@ -16,6 +16,7 @@ import java.util.function.UnaryOperator;
  */
 public record CollectionSchema(Document options, List<Document> indexes) {
   private static final String TTL_OPTION = "expireAfterSeconds";
+  private static final String VIEW_OPTION = "viewOn";
   private static final Set<String> INDEX_FIELDS =
       Set.of("key", "name", "unique", "sparse", "partialFilterExpression", "collation", TTL_OPTION);
 
@@ -43,9 +44,14 @@ public record CollectionSchema(Document options, List<Document> indexes) {
     if (entries.isEmpty()) {
       return new CollectionSchema(Document.EMPTY, List.of());
     }
+    Document options = entries.get(0).getDocument("options");
+    if (options.hasField(VIEW_OPTION)) {
+      // A view has no indexes, and its pipeline may hold values that nothing would redact.
+      return new CollectionSchema(options.selectFields(VIEW_OPTION::equals), List.of());
+    }
     // A collection has at most 64 indexes, so the first batch holds all.
     return new CollectionSchema(
-        entries.get(0).getDocument("options"),
+        options,
         server
             .apply(Document.of("listIndexes", collection))
             .getDocument("cursor")
@@ -54,6 +60,18 @@ public record CollectionSchema(Document options, List<Document> indexes) {
             .filter(index -> index.isSet("unique") || index.hasField(TTL_OPTION))
             .map(index -> index.selectFields(INDEX_FIELDS::contains))
             .toList());
+  }
+
+  /**
+   * Returns the collection or view on which a view is defined, or an empty text for a collection.
+   */
+  public String getViewSource() {
+    return options.getText(VIEW_OPTION);
+  }
+
+  /** As {@link #getViewSource}, for {@code encoded}, which may be empty. Decodes only a view's. */
+  public static String findViewSource(Bytes encoded) {
+    return encoded.toUtf8().contains(VIEW_OPTION) ? fromBytes(encoded).getViewSource() : "";
   }
 
   /** Returns the field paths of each unique index. */

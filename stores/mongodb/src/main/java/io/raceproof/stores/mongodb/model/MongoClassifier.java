@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 
 /**
  * Derives a command's accesses from that command alone, which is all that the agent has. They
@@ -25,6 +26,8 @@ public final class MongoClassifier {
 
   /** The levels of embedded documents whose values name an inserted document. */
   private static final int MAX_INSERTED_DEPTH = 2;
+
+  private static final Pattern ARRAY_INDEX = Pattern.compile("\\.\\d+(?=\\.|$)");
 
   private final String store;
   private final String collection;
@@ -42,7 +45,13 @@ public final class MongoClassifier {
       String store, MongoCommand command, Consumer<String> unwatched) {
     MongoClassifier classifier = new MongoClassifier(store, command.getCollection(), unwatched);
     command.findUnmodeledPart().ifPresent(unwatched);
-    command.listStatements().forEach(classifier::addStatement);
+    for (Statement statement : command.listStatements()) {
+      classifier.addStatement(
+          statement,
+          statement.kind() == Statement.Kind.SUMMARY
+              ? command.listTransformedDocuments()
+              : statement.result().documents());
+    }
     if (classifier.accesses.size() > MAX_KEY_COUNT) {
       unwatched.accept("key beyond the first " + MAX_KEY_COUNT + " of one command");
       return classifier.accesses.stream().limit(MAX_KEY_COUNT).toList();
@@ -98,20 +107,20 @@ public final class MongoClassifier {
     return hash;
   }
 
-  private void addStatement(Statement statement) {
+  private void addStatement(Statement statement, List<Document> returnedDocuments) {
     Set<String> keys = new LinkedHashSet<>();
     boolean inserts =
         statement.kind() == Statement.Kind.INSERT
             || statement.result().outcome() == Statement.Outcome.INSERTED;
     if (statement.kind() != Statement.Kind.INSERT
         && statement.kind() != Statement.Kind.GET_MORE
-        && !addFilter(statement.filter(), keys)) {
+        && !addFilter(statement.filter(), statement.kind().isWrite(), keys)) {
       keys.add(MongoKeys.formatCollectionKey(collection));
       if (statement.kind().isWrite() && !statement.returnsContent()) {
         unwatched.accept("write to " + collection + " without an identifying value");
       }
     }
-    statement.result().documents().forEach(document -> addIdentifiers(document, keys));
+    returnedDocuments.forEach(document -> addIdentifiers(document, keys));
     if (inserts) {
       addValues("", statement.change().collectStoredValues(), 0, keys);
       Value id = statement.result().insertedId();
@@ -143,21 +152,28 @@ public final class MongoClassifier {
   }
 
   /** Returns whether each document that matches {@code filter} has one of the added keys. */
-  private boolean addFilter(Filter filter, Set<String> keys) {
+  private boolean addFilter(Filter filter, boolean writes, Set<String> keys) {
     boolean identified = false;
     for (Map.Entry<String, List<Value>> term : filter.equalities().entrySet()) {
       for (Value value : term.getValue()) {
         if (term.getKey().equals(Document.ID)
             || (filter.listIds().isEmpty() && MongoKeys.isSelective(term.getKey(), value))) {
-          keys.add(MongoKeys.formatKey(collection, term.getKey(), value));
-          identified = true;
+          String path = term.getKey();
+          keys.add(MongoKeys.formatKey(collection, path, value));
+          // An insert names an array's values without their index, and no value below its depth.
+          keys.add(
+              MongoKeys.formatKey(collection, ARRAY_INDEX.matcher(path).replaceAll(""), value));
+          identified |=
+              writes
+                  || path.chars().filter(character -> character == '.').count()
+                      <= MAX_INSERTED_DEPTH;
         }
       }
     }
     List<Filter> alternatives = identified ? List.of() : filter.listAlternatives();
     boolean allIdentified = !alternatives.isEmpty();
     for (Filter alternative : alternatives) {
-      allIdentified &= addFilter(alternative, keys);
+      allIdentified &= addFilter(alternative, writes, keys);
     }
     return identified || allIdentified;
   }

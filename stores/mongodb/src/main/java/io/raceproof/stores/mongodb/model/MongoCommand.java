@@ -54,6 +54,10 @@ public record MongoCommand(Document request, Document reply) {
           "$vectorSearch",
           "$sample");
 
+  /** The stages after which an {@code _id} is not that of a stored document. */
+  private static final Set<String> GROUPING_STAGES =
+      Set.of("$group", "$bucket", "$bucketAuto", "$sortByCount");
+
   public static MongoCommand decodeOperation(Operation operation) {
     return new MongoCommand(
         JsonCodec.decodeDocument(operation.request()),
@@ -128,6 +132,19 @@ public record MongoCommand(Document request, Document reply) {
         || (request.isSet(Replies.OMITTED) && (isWrite(getName()) || getName().equals("aggregate")))
         || (getName().equals("aggregate")
             && request.containsField(name -> name.equals("$out") || name.equals("$merge")));
+  }
+
+  /** Returns an aggregation's results if they derive from single documents, and keep their ids. */
+  List<Document> listTransformedDocuments() {
+    Value pipeline = request.findValue("pipeline");
+    return pipeline == null || pipeline.containsField(GROUPING_STAGES::contains)
+        ? List.of()
+        : reply.listDocuments(Replies.DOCUMENTS);
+  }
+
+  /** Returns this command as if it had named {@code collection}. */
+  public MongoCommand withCollection(String collection) {
+    return new MongoCommand(request.withField(getName(), Scalar.of(collection)), reply);
   }
 
   /** Returns no statements for the end of a transaction, or for a command without a model. */

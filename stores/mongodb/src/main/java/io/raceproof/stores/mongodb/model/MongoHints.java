@@ -11,8 +11,8 @@ import io.raceproof.protocol.event.Operation;
  * @param address the server's {@code IP:PORT}
  * @param hostName the name under which the service knows the server
  * @param transaction as in {@link WireMessage.Content}
- * @param schema that of a written collection, as {@link CollectionSchema} encodes it; empty if
- *     unknown
+ * @param schema that of a written collection or of a view, as {@link CollectionSchema} encodes it;
+ *     empty if unknown
  * @param unmodeled whether the command may write what its accesses omit
  */
 public record MongoHints(

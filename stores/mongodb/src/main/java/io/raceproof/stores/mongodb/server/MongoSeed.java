@@ -66,7 +66,12 @@ final class MongoSeed implements Seed {
   @Override
   public void resetStores() {
     loadListener.accept(this);
-    schemas.forEach(collections::applySchema);
+    schemas.forEach(
+        (namespace, schema) -> {
+          if (schema.getViewSource().isEmpty()) {
+            collections.applySchema(namespace, schema);
+          }
+        });
     Map<Namespace, List<Document>> contents = new LinkedHashMap<>();
     states.forEach((namespace, state) -> contents.put(namespace, listDocuments(namespace, state)));
     collections.replaceAll(contents);

@@ -6,6 +6,7 @@ import io.raceproof.protocol.image.BuildId;
 import io.raceproof.stores.api.StateSample;
 import io.raceproof.stores.api.UnknownRead;
 import io.raceproof.stores.mongodb.model.Change;
+import io.raceproof.stores.mongodb.model.CollectionSchema;
 import io.raceproof.stores.mongodb.model.Document;
 import io.raceproof.stores.mongodb.model.Filter;
 import io.raceproof.stores.mongodb.model.MongoCommand;
@@ -86,7 +87,16 @@ final class UnknownReadFinder {
     Namespace namespace = execution.namespace();
     Document error = execution.getResult().error();
     long code = error.getNumber("code");
-    if (statement.kind().isWrite() && seed.schema() == null) {
+    CollectionSchema schema = seed.schema();
+    if (schema != null && !schema.getViewSource().isEmpty()) {
+      return createDoubt(
+          execution,
+          namespace
+              + " is a view, which does not follow the writes to "
+              + schema.getViewSource()
+              + " in a replay",
+          "review the race by hand");
+    } else if (statement.kind().isWrite() && schema == null) {
       return createDoubt(
           execution,
           "production's indexes of " + namespace + " are unknown",

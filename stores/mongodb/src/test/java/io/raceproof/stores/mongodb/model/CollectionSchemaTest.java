@@ -21,6 +21,20 @@ class CollectionSchemaTest {
     assertThatIllegalStateException().isThrownBy(() -> readWithRefusedIndexes(PRESENT, PRESENT));
   }
 
+  @Test
+  void viewHasOnlyItsSource() {
+    List<Document> listing =
+        List.of(
+            Document.of(
+                "options",
+                Document.of("viewOn", "accounts").withField("pipeline", new ValueList(List.of()))));
+
+    CollectionSchema view = readWithRefusedIndexes(listing, listing);
+
+    assertThat(view.options()).isEqualTo(Document.of("viewOn", "accounts"));
+    assertThat(CollectionSchema.findViewSource(view.toBytes())).isEqualTo("accounts");
+  }
+
   private static CollectionSchema readWithRefusedIndexes(
       List<Document> firstListing, List<Document> secondListing) {
     Queue<List<Document>> listings = new ArrayDeque<>(List.of(firstListing, secondListing));

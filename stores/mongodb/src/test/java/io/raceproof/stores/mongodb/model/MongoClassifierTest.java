@@ -23,6 +23,10 @@ class MongoClassifierTest {
       {'find':'c','filter':{'$or':[{'a':1},{'b.c':2}]}} | {'documents':[]} | READ c:a=1, READ c:b_c=2
       {'find':'c','filter':{'$or':[{'a':1},{'b':{'$gt':2}}]}} | {'documents':[]} | READ c:a=1, READ c:*
       {'aggregate':'c','pipeline':[{'$match':{'seat':3}},{'$group':{'_id':1,'n':{'$sum':1}}}]} | {'documents':[]} | READ c:seat=3
+      {'count':'c','query':{'a.b.c.id':7}} | {'n':0} | READ c:a_b_c_id=7, READ c:*
+      {'count':'c','query':{'lines.0.sku':'a'}} | {'n':0} | READ c:lines_0_sku=a, READ c:lines_sku=a
+      {'aggregate':'c','pipeline':[{'$match':{'sku':'a'}},{'$addFields':{'n':1}}]} | {'documents':[{'_id':4,'n':1}]} | READ c:sku=a, READ c:_id=4
+      {'aggregate':'c','pipeline':[{'$match':{'sku':'a'}},{'$group':{'_id':'$n'}}]} | {'documents':[{'_id':4}]} | READ c:sku=a
       {'insert':'c','documents':[{'_id':1,'status':'new','lines':[{'sku':'a'}]}]} | {'n':1} | APPEND c:_id=1, APPEND c:lines_sku=a, APPEND c:*
       {'insert':'c','documents':[{'_id':1},{'_id':2},{'_id':3}]} | {'n':1,'writeErrors':[{'index':1,'code':11000}]} | APPEND c:_id=1, APPEND c:*, FAILED_CLAIM c:_id=2, FAILED_CLAIM c:_id=3
       {'update':'c','updates':[{'q':{'_id':1},'u':{'sku':'a','n':2}}]} | {'n':1} | WRITE c:_id=1, WRITE c:sku=a

@@ -70,6 +70,14 @@ class SeedingTest {
   }
 
   @Test
+  void doesNotKnowWhatAViewReturns() {
+    schema = new CollectionSchema(Document.of("viewOn", "accounts"), List.of());
+    addEvent(recorded, 1, FIND, "{'documents':[{'_id':1,'total':5}]}");
+
+    assertThat(listReasons(recorded)).singleElement().asString().contains("shop.c is a view");
+  }
+
+  @Test
   void ignoresTheWritesOfAnAbortedTransaction() {
     addEvent(recorded, 1, formatUpdate("{'_id':1}", "{'$inc':{'n':1}}"), MATCHED, "t");
     addEvent(recorded, 1, "{'abortTransaction':''}", "{}", "t");
