@@ -160,8 +160,7 @@ class Redis(Store):
 
     def format_url(self, fault):
         if fault == "full-pooler":
-            # The pool's first connection is followed by the probe's, which needs a moment to close.
-            self.environment.call_redis("CONFIG", "SET", "maxclients", POOL_SIZE + 1, port=self.ports[0])
+            self.environment.call_redis("CONFIG", "SET", "maxclients", POOL_SIZE, port=self.ports[0])
         return f"redis://{HOST}:{self.proxy.port}"
 
     def fail_over(self):

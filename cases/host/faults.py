@@ -18,7 +18,7 @@ STALL_SECONDS = 20
 
 class Client:
     def __init__(self, service, url):
-        self.service, self.url, self.answers = service, url, []
+        self.service, self.url, self.answers, self.counts = service, url, [], []
 
     def add_visit(self, is_timed=True):
         answer, seconds = self.service.time_call("FaultWorkloads.addVisit", timeout=180, url=self.url, id=len(self.answers))
@@ -28,6 +28,9 @@ class Client:
         for _ in range(PHASE_WRITE_COUNT):
             self.add_visit()
             time.sleep(0.7)
+
+    def count_visits(self):
+        self.counts.append(self.service.call("FaultWorkloads.countVisits", url=self.url))
 
     def renew_connections(self):
         self.service.call("FaultWorkloads.renewConnections", url=self.url)
@@ -59,9 +62,11 @@ def lock_table(store, client):
 
 
 def refill_pool(store, client):
-    """The pool needs every slot again."""
+    """The pool grows from one connection until it needs every slot."""
     for _ in range(3):
         client.renew_connections()
+        time.sleep(1.5)
+        client.count_visits()
         time.sleep(1.5)
         client.add_visit()
 
@@ -81,15 +86,16 @@ def check_fault(store_name, fault, environment, control):
         store.reset_state()
         with environment.run_service(with_agent) as service:
             client = Client(service, store.format_url(fault))
-            client.add_visit(is_timed=False)
+            client.count_visits()
+            time.sleep(1.5)
             client.add_visits()
             if not control:
                 FAULTS[fault](store, client)
             client.add_visits()
             if with_agent and not environment.get_ledger(service)["emitted"]:
                 raise HarnessError("the agent has recorded nothing")
-        results.append((client.answers, store.list_ids()))
-    (answers, ids), recorded = results
+        results.append((client.answers, client.counts, store.list_ids()))
+    (answers, _, ids), recorded = results
     if set(answers) != {"added 1"} or sorted(ids[0] + ids[1]) != list(range(len(answers))) or bool(ids[1]) != (fault == "failover" and not control):
         raise HarnessError(f"without the agent: {results[0]}")
     if recorded != results[0]:

@@ -3,6 +3,7 @@ package shop;
 import com.zaxxer.hikari.HikariDataSource;
 import java.net.URI;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Map;
@@ -33,7 +34,22 @@ public final class FaultWorkloads {
         Statement query = first.createStatement();
         Statement insert = second.createStatement()) {
       query.executeQuery("SELECT count(*) FROM visits").close();
-      return "added " + insert.executeUpdate("INSERT INTO visits (id) VALUES (" + parameters.get("id") + ")");
+      return "added "
+          + insert.executeUpdate("INSERT INTO visits (id) VALUES (" + parameters.get("id") + ")");
+    }
+  }
+
+  /** Uses one connection. */
+  public static String countVisits(Map<String, String> parameters) throws SQLException {
+    String url = parameters.get("url");
+    if (url.startsWith("redis:")) {
+      try (Jedis redis = getRedisPool(url).getResource()) {
+        return "count " + redis.scard("visits");
+      }
+    }
+    try (Connection connection = getSqlPool(url).getConnection();
+        ResultSet rows = connection.createStatement().executeQuery("SELECT count(*) FROM visits")) {
+      return rows.next() ? "count " + rows.getLong(1) : "no row";
     }
   }
 
@@ -49,22 +65,26 @@ public final class FaultWorkloads {
   }
 
   private static HikariDataSource getSqlPool(String url) {
-    return SQL_POOLS.computeIfAbsent(url, unused -> {
-      HikariDataSource pool = new HikariDataSource();
-      pool.setJdbcUrl(url);
-      pool.setMaximumPoolSize(POOL_SIZE);
-      pool.setConnectionTimeout(TIMEOUT_MILLIS);
-      pool.setValidationTimeout(TIMEOUT_MILLIS / 2);
-      return pool;
-    });
+    return SQL_POOLS.computeIfAbsent(
+        url,
+        unused -> {
+          HikariDataSource pool = new HikariDataSource();
+          pool.setJdbcUrl(url);
+          pool.setMaximumPoolSize(POOL_SIZE);
+          pool.setConnectionTimeout(TIMEOUT_MILLIS);
+          pool.setValidationTimeout(TIMEOUT_MILLIS / 2);
+          return pool;
+        });
   }
 
   private static JedisPool getRedisPool(String url) {
-    return REDIS_POOLS.computeIfAbsent(url, unused -> {
-      JedisPoolConfig settings = new JedisPoolConfig();
-      settings.setMaxTotal(POOL_SIZE);
-      settings.setTestOnBorrow(true);
-      return new JedisPool(settings, URI.create(url), TIMEOUT_MILLIS);
-    });
+    return REDIS_POOLS.computeIfAbsent(
+        url,
+        unused -> {
+          JedisPoolConfig settings = new JedisPoolConfig();
+          settings.setMaxTotal(POOL_SIZE);
+          settings.setTestOnBorrow(true);
+          return new JedisPool(settings, URI.create(url), TIMEOUT_MILLIS);
+        });
   }
 }
