@@ -74,7 +74,7 @@ final class ConflictFinder {
   /** Makes the access at {@code cursor} a possible partner. Call it first, for every entry. */
   void registerEntry(ParticipantCursor cursor) {
     long index = cursor.getIndex();
-    filter.observeEntry(index);
+    filter.observeEntry(index, cursor.hasCheck());
     long previousIndex = log.getLink(index, AccessLog.Link.PREVIOUS_IN_TRACE);
     log.inheritFlag(index, previousIndex, Flag.TRACE_FORKED, cursor.getConcurrentCount() > 0);
     log.inheritFlag(index, previousIndex, Flag.TRACE_WROTE, log.isWrite(index));

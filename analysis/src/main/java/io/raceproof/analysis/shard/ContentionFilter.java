@@ -16,28 +16,43 @@ final class ContentionFilter {
   /** The latest end of a detached access, by pattern. A collision only lengthens a scan. */
   private final long[] detachedEndMicros = new long[PATTERN_SLOT_COUNT];
 
+  /** The same for an access other than an increment without a check. */
+  private final long[] noncommutativeEndMicros = new long[PATTERN_SLOT_COUNT];
+
   ContentionFilter(AccessLog log, long horizonMicros) {
     this.log = log;
     this.horizonMicros = horizonMicros;
   }
 
-  /** Call it for every entry, before any other method. */
-  void observeEntry(long index) {
+  /** Call it for every entry, before any other method. See {@link Participant#hasCheck}. */
+  void observeEntry(long index, boolean hasCheck) {
     SiteOperation operation = log.getOperation(index);
+    if (hasCheck || operation.type != AccessType.INCREMENT) {
+      int slot = getPatternSlot(operation);
+      noncommutativeEndMicros[slot] =
+          Math.max(noncommutativeEndMicros[slot], log.getEndMicros(index));
+    }
     if (operation.isDetached()) {
       int slot = getPatternSlot(operation);
       detachedEndMicros[slot] = Math.max(detachedEndMicros[slot], log.getEndMicros(index));
     }
   }
 
-  /** Returns false only if no scan for this entry could meet another trace. */
+  /**
+   * Returns false only if no scan for this entry could meet a conflicting access of another trace.
+   */
   boolean mayHavePartner(long index) {
     AccessLog.Link link =
         log.isWrite(index) ? AccessLog.Link.PREVIOUS_ON_KEY : AccessLog.Link.PREVIOUS_WRITE;
     if (log.getLink(index, link) == AccessLog.NONE) {
       return false;
     }
-    return mayReachOtherTrace(index, link, findScanStart(index))
+    long scanStartMicros = findScanStart(index);
+    if (noncommutativeEndMicros[getPatternSlot(log.getOperation(index))]
+        < Math.min(scanStartMicros, log.getEndMicros(index))) {
+      return false;
+    }
+    return mayReachOtherTrace(index, link, scanStartMicros)
         || (log.getOperation(index).type == AccessType.WRITE
             && mayReachOtherTrace(
                 index, AccessLog.Link.PREVIOUS_WRITE, log.getEndMicros(index) - horizonMicros));

@@ -77,7 +77,7 @@ final class PackedAccesses {
     static final Flag TRACE_WROTE = new Flag(1 << 10);
 
     // A copy starts without the remaining flags. Each of the next two implies its key's newer ones.
-    /** This or an earlier access to its key is out of order. */
+    /** This access is out of order, or follows one on a key of the {@link DisorderedKeys}. */
     static final Flag KEY_DISORDERED = new Flag(1 << 11);
 
     /** This or an earlier access to its key is a write. A key's first entry may lack it. */

@@ -78,6 +78,11 @@ final class ReorderBuffer {
     return size * PENDING_ACCESS_BYTES;
   }
 
+  /** Returns the start of the oldest bucket, or {@link Long#MAX_VALUE}. */
+  long getOldestMicros() {
+    return buckets.isEmpty() ? Long.MAX_VALUE : buckets.firstKey() << BUCKET_SHIFT;
+  }
+
   boolean hasBucketBefore(long micros) {
     return !buckets.isEmpty() && buckets.firstKey() < micros >> BUCKET_SHIFT;
   }

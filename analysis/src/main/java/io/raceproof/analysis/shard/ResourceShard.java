@@ -63,6 +63,25 @@ public final class ResourceShard {
     orderedPass.setMemoryBytes(byteCount / 2);
   }
 
+  /**
+   * Returns about the end of the oldest access ahead of the watermark, or {@link Long#MAX_VALUE}.
+   */
+  public long getOldestPendingMicros() {
+    return firstPass.getOldestPendingMicros();
+  }
+
+  /**
+   * Whether the accesses ahead of the watermark have used half of the memory that they may take.
+   */
+  public boolean isBufferFull() {
+    return firstPass.isBufferFull();
+  }
+
+  /** Returns the accesses that both passes have paired since the previous call. */
+  public long takePairedAccessCount() {
+    return firstPass.takePairedAccessCount() + orderedPass.takePairedAccessCount();
+  }
+
   public boolean hasSeenPattern(long patternId) {
     return profiles.hasSeenPattern(patternId);
   }

@@ -44,6 +44,7 @@ final class ShardPass {
   /** Receives the keys that have an access out of order. Null in the ordered pass itself. */
   private final @Nullable ShardPass orderedPass;
 
+  private final DisorderedKeys disorderedKeys;
   private final ReorderBuffer pending;
   private final AccessLog log;
   private final AccessLinker linker;
@@ -59,6 +60,7 @@ final class ShardPass {
   private final WitnessPublisher publisher;
   private long memoryBytes;
   private long nextPairedIndex;
+  private long pairedAccessCount;
 
   /** The ordered pass has yet to advance over the copies of the entries from this index on. */
   private long advanceStartIndex;
@@ -75,6 +77,7 @@ final class ShardPass {
     this.profiles = profiles;
     this.orderedPass = orderedPass;
     operations = orderedPass == null ? new SiteOperations(profiles) : orderedPass.operations;
+    disorderedKeys = orderedPass == null ? new DisorderedKeys(limits) : orderedPass.disorderedKeys;
     pending = new ReorderBuffer(operations);
     log = new AccessLog(operations);
     linker = new AccessLinker(log);
@@ -83,7 +86,8 @@ final class ShardPass {
     horizonMicros = limits.horizonMicros();
     retentionMicros = isOrderedPass() ? horizonMicros : limits.retentionMicros();
     publisher =
-        new WitnessPublisher(log, profiles, horizonMicros, published, listener, isOrderedPass());
+        new WitnessPublisher(
+            log, profiles, horizonMicros, published, disorderedKeys, listener, isOrderedPass());
     selector = new WitnessSelector(profiles, publisher, listener);
     boundaries =
         new BoundaryTracker(
@@ -177,6 +181,20 @@ final class ShardPass {
     return watermarkMicros;
   }
 
+  long getOldestPendingMicros() {
+    return pending.getOldestMicros();
+  }
+
+  boolean isBufferFull() {
+    return pending.getBytes() > memoryBytes / 4;
+  }
+
+  long takePairedAccessCount() {
+    long count = pairedAccessCount;
+    pairedAccessCount = 0;
+    return count;
+  }
+
   long getEvictedThroughMicros() {
     return evictedThroughMicros;
   }
@@ -209,8 +227,9 @@ final class ShardPass {
       } else if (isOrderedPass() && continuesBacklog(index)) {
         log.setFlag(index, Flag.OUT_OF_ORDER);
       }
-      log.inheritFlag(
-          index, previousIndex, Flag.KEY_DISORDERED, log.hasFlag(index, Flag.OUT_OF_ORDER));
+      if (!isOrderedPass()) {
+        updateDisorder(index, previousIndex);
+      }
       log.inheritFlag(
           index,
           previousIndex,
@@ -224,6 +243,17 @@ final class ShardPass {
         evictedThroughMicros = Math.max(evictedThroughMicros, log.getFirstChunkEndMicros());
       }
       removeFirstChunk();
+    }
+  }
+
+  private void updateDisorder(long index, long previousIndex) {
+    if (log.hasFlag(index, Flag.OUT_OF_ORDER)) {
+      disorderedKeys.markKey(
+          log.getKeyHash(index), Math.max(watermarkMicros, log.getEndMicros(previousIndex)));
+      log.setFlag(index, Flag.KEY_DISORDERED);
+    } else if (log.hasFlag(previousIndex, Flag.KEY_DISORDERED)
+        && disorderedKeys.needsCopy(log.getKeyHash(index), log.getEndMicros(index))) {
+      log.setFlag(index, Flag.KEY_DISORDERED);
     }
   }
 
@@ -292,9 +322,12 @@ final class ShardPass {
     long index = nextPairedIndex++;
     cursor.moveTo(index);
     finder.registerEntry(cursor);
-    if (log.hasFlag(index, Flag.PARTNER_ONLY)) {
+    if (log.hasFlag(index, Flag.PARTNER_ONLY)
+        || (isOrderedPass()
+            && !disorderedKeys.needsPairing(log.getKeyHash(index), log.getEndMicros(index)))) {
       return;
     }
+    pairedAccessCount++;
     if (!isOrderedPass() && cursor.getBasisIndex() == NONE) {
       log.getOperation(cursor.getFirstIndex())
           .recordPath(cursor.getPathId(), log.getTraceId(index), log.getEndMicros(index));
@@ -317,18 +350,21 @@ final class ShardPass {
 
   /**
    * Copies a key's retained entries once it has a write and an access out of order, and then each
-   * later one. The order of reads alone decides nothing.
+   * later one while it is among the {@link DisorderedKeys}. The order of reads alone decides
+   * nothing.
    */
   private void copyIfOutOfOrder(long index, ShardPass target) {
     if (!log.hasFlag(index, Flag.KEY_DISORDERED) || !log.hasFlag(index, Flag.KEY_WRITTEN)) {
       return;
     }
-    long previousIndex = log.getLink(index, Link.PREVIOUS_ON_KEY);
-    boolean keyCopied = previousIndex != NONE && log.hasFlag(previousIndex, Flag.COPIED);
+    long copiedIndex = log.getLink(index, Link.PREVIOUS_ON_KEY);
+    while (copiedIndex != NONE && !log.hasFlag(copiedIndex, Flag.COPIED)) {
+      copiedIndex = log.getLink(copiedIndex, Link.PREVIOUS_ON_KEY);
+    }
     // Even if no newer entry precedes it there, the target may have removed its partners.
     boolean behindTarget =
-        keyCopied
-            && previousIndex < advanceStartIndex
+        copiedIndex != NONE
+            && copiedIndex < advanceStartIndex
             && log.endsBefore(index, target.watermarkMicros);
     // Neither this access nor any that is still within its lateness can affect older entries.
     long affectedMicros =
@@ -340,7 +376,7 @@ final class ShardPass {
           if (log.endsBefore(entry, affectedMicros)) {
             log.setFlag(entry, Flag.PARTNER_ONLY);
           }
-          log.updateFlag(entry, Flag.OUT_OF_ORDER, behindTarget);
+          log.updateFlag(entry, Flag.OUT_OF_ORDER, behindTarget && entry == index);
           log.copyEntry(entry, target.pending);
           target.limitPendingBytes();
         });

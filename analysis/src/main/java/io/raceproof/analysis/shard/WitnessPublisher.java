@@ -45,6 +45,7 @@ final class WitnessPublisher {
   private final long horizonMicros;
   private final WitnessListener listener;
   private final PublishedWitnesses published;
+  private final DisorderedKeys disorderedKeys;
 
   /** The ordered pass has already waited for delayed batches, and defers nothing. */
   private final boolean orderedPass;
@@ -56,9 +57,11 @@ final class WitnessPublisher {
       SiteProfiles profiles,
       long horizonMicros,
       PublishedWitnesses published,
+      DisorderedKeys disorderedKeys,
       WitnessListener listener,
       boolean orderedPass) {
     this.published = published;
+    this.disorderedKeys = disorderedKeys;
     this.orderedPass = orderedPass;
     this.log = log;
     this.cursor = new ParticipantCursor(log);
@@ -103,7 +106,8 @@ final class WitnessPublisher {
     long index = conflict.later().index();
     return index >= log.getFirstIndex()
         && log.hasFlag(index, Flag.COPIED)
-        && !log.hasFlag(index, Flag.PARTNER_ONLY);
+        && !log.hasFlag(index, Flag.PARTNER_ONLY)
+        && disorderedKeys.needsPairing(log.getKeyHash(index), log.getEndMicros(index));
   }
 
   /**

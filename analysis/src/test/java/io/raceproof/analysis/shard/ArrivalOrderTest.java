@@ -89,6 +89,60 @@ class ArrivalOrderTest {
   }
 
   @Test
+  void busyKeyLeavesTheOrderedPassAfterItsLastLateAccess() {
+    Request late = history.startRequest(KEY, 5000);
+    late.addIncrement(5001, 5, 6);
+    addPairsOfCheckedIncrements();
+
+    history.runShardWithDelays(access -> access.position().traceId() == late.traceId ? 5000 : 0);
+
+    // The ordered pass has the first 95 s or so of the 190 s.
+    assertThat(history.shard.takePairedAccessCount()).isBetween(7600L + 3200, 7600L + 4000);
+    assertThat(history.witnesses)
+        .filteredOn(witness -> witness.endMicros() > AccessHistory.toMicros(20_000))
+        .extracting(Witness::signature)
+        .containsOnly(Signature.of(7, WRITE_SITE, WRITE_SITE));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {5000, 50_000})
+  void keyReturnsToTheOrderedPassWithItsNextLateAccess(long delayMillis) {
+    Request late = history.startRequest(KEY, 5000);
+    late.addIncrement(5001, 5, 6);
+    addPairsOfCheckedIncrements();
+    Request writeBack = history.startRequest(KEY, 120_000);
+    writeBack.addRead(120_001, 5);
+    writeBack.addAccess(
+        99, AccessType.WRITE, 120_150, ValueSummary.UNKNOWN, ValueSummary.ofNumber(9));
+
+    history.runShardWithDelays(
+        access ->
+            access.position().traceId() == late.traceId
+                ? 5000
+                : access.position().traceId() == writeBack.traceId && access.type().isRead()
+                    ? delayMillis
+                    : 0);
+
+    assertThat(history.witnesses)
+        .anyMatch(
+            witness ->
+                witness.anomaly() == Anomaly.OVERWRITTEN_READ
+                    && witness.second().traceId() == writeBack.traceId);
+    assertThat(history.shard.takePairedAccessCount()).isGreaterThan(7600L + 5000);
+  }
+
+  /** Adds 7,600 accesses in 190 s. */
+  private void addPairsOfCheckedIncrements() {
+    for (long millis = 0; millis < 190_000; millis += 100) {
+      for (long offset = 0; offset < 2; offset++) {
+        Request request = history.startRequest(KEY, millis);
+        request.addRead(millis + 10 + offset, 5);
+        request.addIncrement(millis + 90 + offset, 5, 5);
+      }
+    }
+  }
+
+  @Test
   void lateWriteMeetsChecksThatTheOrderedPassHasRemoved() {
     Request slow = history.startRequest(KEY, 0);
     slow.addRead(1, 1);

@@ -111,6 +111,17 @@ class HotRowTest {
   }
 
   @Test
+  void counterOfManyEndpointsReachesNoLimit() {
+    for (long millis = 0; millis < 1000; millis++) {
+      Request request = history.startRequest(KEY_HASH, 0);
+      request.endpointId = millis;
+      request.addIncrement(millis, millis, millis + 1);
+    }
+
+    assertThat(history.runShard()).isEmpty();
+  }
+
+  @Test
   void shardsGiveMostConflictsTheSameSignatures() {
     addLoad(Code.SHARED, 200, 25);
     List<AccessRecord> accesses = List.copyOf(history.accesses);
