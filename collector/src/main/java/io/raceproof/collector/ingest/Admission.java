@@ -8,14 +8,10 @@ import io.raceproof.collector.replication.StorageQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides how many more bytes this collector can take, from its storage queue and from the lag of
- * the shards. Confined to the collector's thread.
+ * Decides how many more bytes this collector can take, from its storage queue and its thread. A
+ * slow analysis takes no part: batches wait for it in the log. Confined to the collector's thread.
  */
 public final class Admission {
-  /** Between these two lags, the usable share of the storage queue falls from 1 to 0. */
-  private static final long MIN_SHUFFLE_LAG_MICROS = 1_200_000;
-
-  private static final long MAX_SHUFFLE_LAG_MICROS = 2_400_000;
   private static final long MAX_TICK_MICROS = 150_000;
   private static final long MAX_THREAD_DELAY_MICROS = 1_000_000;
 
@@ -30,7 +26,6 @@ public final class Admission {
   private long lastTickMicros;
   private long lastTickDelayMicros;
   private long threadDelayMicros;
-  private long shuffleLagMicros;
 
   public Admission(
       StorageQueue storage, Peers peers, BatchLog log, Replicator replicator, Scheduler scheduler) {
@@ -60,8 +55,7 @@ public final class Admission {
   }
 
   /** Call it at every tick. */
-  public void updateDelays(long lagMicros) {
-    shuffleLagMicros = lagMicros;
+  public void updateDelays() {
     long now = scheduler.getMonotonicMicros();
     long tickDelayMicros =
         Math.min(MAX_THREAD_DELAY_MICROS, now - lastTickMicros - MAX_TICK_MICROS);
@@ -75,10 +69,7 @@ public final class Admission {
 
   /** Returns how much more fits into {@code share} of the queue. It may be negative. */
   long getFreeBytes(double share) {
-    double lagShare =
-        (double) (MAX_SHUFFLE_LAG_MICROS - shuffleLagMicros)
-            / (MAX_SHUFFLE_LAG_MICROS - MIN_SHUFFLE_LAG_MICROS);
-    return storage.getFreeBytes(share * Math.max(0, Math.min(1, lagShare)));
+    return storage.getFreeBytes(share);
   }
 
   /** Returns how long tasks have recently waited for the collector's thread. */
@@ -88,11 +79,6 @@ public final class Admission {
 
   boolean isThreadSaturated() {
     return threadDelayMicros > SATURATED_THREAD_DELAY_MICROS;
-  }
-
-  /** Shuffle lag follows the slowest shard, so it limits every collector alike. */
-  boolean isLimitedByShards() {
-    return shuffleLagMicros > MIN_SHUFFLE_LAG_MICROS && storage.getFreeBytes(1) > 0;
   }
 
   long estimateWriteDelayMicros() {

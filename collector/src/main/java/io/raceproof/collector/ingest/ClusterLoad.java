@@ -25,6 +25,9 @@ final class ClusterLoad {
   private static final long SETTLED_MICROS = 8_000_000;
   private static final double STALL_SHARE = 0.1;
 
+  /** Outlasts the wait for a zone that is down. A longer stall counts as a lack of capacity. */
+  private static final long MAX_STALL_MICROS = 12_000_000;
+
   /** Assumed of a briefly congested collector, so that a burst at an idle one starts no pause. */
   private static final long MIN_BYTES_PER_SECOND = 512 << 10;
 
@@ -46,6 +49,8 @@ final class ClusterLoad {
 
   private long updatedMicros;
   private long uncongestedMicros;
+  private long unstalledMicros;
+  private long analyzedMicros;
   private long backlogBytes;
   private long maxBacklogBytes;
   private long blockingBytes;
@@ -76,6 +81,7 @@ final class ClusterLoad {
     int connectedCount = 0;
     int congestedCount = 0;
     coordinator = false;
+    analyzedMicros = Long.MAX_VALUE;
     for (Member member : peers.getMap().collectors()) {
       Report report = reports.get(member.incarnation());
       if (report != null && peers.isActive(member.incarnation())) {
@@ -87,6 +93,9 @@ final class ClusterLoad {
         blockingBytes += report.traffic.blockingBytes();
         offeredBytesPerSecond += report.traffic.offeredBytesPerSecond();
         storedBytesPerSecond += report.traffic.storedBytesPerSecond();
+        if (report.traffic.analyzedMicros() != 0) {
+          analyzedMicros = Math.min(analyzedMicros, report.traffic.analyzedMicros());
+        }
       }
     }
     if (backlogBytes < NEGLIGIBLE_BYTES_PER_COLLECTOR * reportCount) {
@@ -95,8 +104,18 @@ final class ClusterLoad {
     long elapsedMicros = now - updatedMicros;
     updatedMicros = now;
     boolean congested = congestedCount > 0 && 2 * congestedCount >= connectedCount;
-    // A stall says nothing about the capacity after it.
-    if (!congested || sampling || storedBytesPerSecond > STALL_SHARE * meanThroughput.getRatio()) {
+    boolean stalled =
+        congested && !sampling && storedBytesPerSecond <= STALL_SHARE * meanThroughput.getRatio();
+    if (!stalled) {
+      unstalledMicros = now;
+    }
+    // Neither a stall nor a pause for the analysis says anything about the capacity after it.
+    if ((stalled && now - unstalledMicros < MAX_STALL_MICROS)
+        || (sampling && !congested && analyzedMicros != Long.MAX_VALUE)) {
+      uncongestedMicros = now;
+      return;
+    }
+    if (!stalled) {
       meanThroughput.decayTerms(elapsedMicros);
       meanThroughput.addTerms((double) storedBytesPerSecond * elapsedMicros, elapsedMicros);
     }
@@ -107,6 +126,13 @@ final class ClusterLoad {
     if (!congested) {
       uncongestedMicros = now;
     }
+  }
+
+  /**
+   * Returns the time that the slowest overloaded analysis has reached, or {@link Long#MAX_VALUE}.
+   */
+  long getAnalyzedMicros() {
+    return analyzedMicros;
   }
 
   /** Whether this is the first collector of the map that reports its traffic. */

@@ -64,6 +64,7 @@ public final class FlowController {
   private final CreditScheduler credits;
   private final ClusterLoad clusterLoad;
   private final SamplingPolicy sampling;
+  private final AnalysisLag analysisLag = new AnalysisLag();
   private final SealLimit sealLimit = new SealLimit();
   private final DecayingRatio bytesPerEvent = new DecayingRatio(5_000_000);
   private final DecayingRatio recentThroughput = new DecayingRatio(200_000);
@@ -104,17 +105,23 @@ public final class FlowController {
     }
   }
 
-  /** Updates the credits and the sampling. Call it at every tick. */
-  public void updateFlow() {
+  /**
+   * Updates the credits and the sampling. Call it at every tick.
+   *
+   * @param analyzedMicros the time that the analysis has reached, or {@link Long#MAX_VALUE} if it
+   *     has no backlog
+   */
+  public void updateFlow(long analyzedMicros) {
     long now = scheduler.getMonotonicMicros();
     long wallMicros = scheduler.getWallMicros();
+    analysisLag.updateLag(analyzedMicros, wallMicros, now);
     credits.grantCredits();
     boolean congested = credits.hasUrgentRequest() || now < refusedUntilMicros;
     if (congested) {
       overloadedSinceMicros = now < overloadedUntilMicros ? overloadedSinceMicros : now;
       overloadedUntilMicros = now + OVERLOAD_HOLD_MICROS;
     }
-    if (admission.isThreadSaturated() || (congested && !admission.isLimitedByShards())) {
+    if (admission.isThreadSaturated() || congested || analysisLag.getOverloadedAtMicros() != 0) {
       saturatedUntilMicros = now + SATURATION_HOLD_MICROS;
     }
     long oldestMicros = Math.min(credits.getOldestMicros(), oldestRefusedMicros);
@@ -144,7 +151,7 @@ public final class FlowController {
     return sampling.isActive(scheduler.getWallMicros());
   }
 
-  /** Whether this collector's own thread or disk has recently limited its ingestion. */
+  /** Whether this collector's threads or disk have recently limited its ingestion. */
   public boolean isSaturated() {
     return scheduler.getMonotonicMicros() < saturatedUntilMicros;
   }
@@ -224,7 +231,6 @@ public final class FlowController {
   boolean isOverloadedAlone() {
     return isOverloaded()
         && scheduler.getMonotonicMicros() - overloadedSinceMicros > OVERLOAD_HOLD_MICROS
-        && !admission.isLimitedByShards()
         && !peers.isClusterOverloaded();
   }
 
@@ -239,7 +245,6 @@ public final class FlowController {
     }
     double drainMicros = 1e6 * traffic.backlogBytes() / Math.max(1, congestedThroughput.getRatio());
     return clusterLoad.getDrainMicros() > 0
-            && !admission.isLimitedByShards()
             && drainMicros
                 > MAX_IMBALANCE_FACTOR * clusterLoad.getDrainMicros() + MAX_IMBALANCE_MICROS
         ? waiting.stream()
@@ -340,7 +345,8 @@ public final class FlowController {
         Math.max(0, backlogBytes),
         blockingBytes,
         (long) offeredBytesPerSecond,
-        (long) recentThroughput.getRatio());
+        (long) recentThroughput.getRatio(),
+        analysisLag.getOverloadedAtMicros());
   }
 
   private double getBytesPerSecond(EmitterConnection connection) {

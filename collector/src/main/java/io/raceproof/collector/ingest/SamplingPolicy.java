@@ -7,9 +7,10 @@ import io.raceproof.protocol.wire.Frame;
 /**
  * Decides when the whole fleet records under overload. A slice lasts for as many windows as the
  * collectors can store before the deadline, and the next starts when its backlog is nearly stored.
- * The recorded share of time is therefore the capacity divided by the load. One collector decides,
- * and all pass on the newest schedule. A disagreement costs complete windows, never a right answer.
- * See journal/overload.md. Confined to the collector's thread.
+ * The recorded share of time is therefore the capacity divided by the load. A backlog of the
+ * analysis starts and extends a pause too. One collector decides, and all pass on the newest
+ * schedule. A disagreement costs complete windows, never a right answer. See journal/overload.md.
+ * Confined to the collector's thread.
  */
 final class SamplingPolicy {
   /** The backlog at which a slice ends, as a share of the window deadline. */
@@ -17,6 +18,9 @@ final class SamplingPolicy {
 
   /** The backlog at which a slice starts, so that the collectors are never idle. */
   private static final long RESUME_DRAIN_MICROS = 1_500_000;
+
+  /** The same for the analysis, which also has the time that the decision takes. */
+  private static final long RESUME_ANALYSIS_MICROS = 3_000_000;
 
   /** A shorter congestion says too little about the capacity. */
   private static final long MIN_CONGESTED_MICROS = 400_000;
@@ -89,6 +93,10 @@ final class SamplingPolicy {
   }
 
   private Frame.Sampling planPause(ClusterLoad load, long nowMicros, long leadMicros) {
+    if (measureUnanalyzedMicros(load, nowMicros) > AnalysisLag.MAX_LAG_MICROS) {
+      return createPause(
+          nowMicros, Windows.getStart(nowMicros + leadMicros) + Windows.LENGTH_MICROS);
+    }
     if (load.getCongestedMicros() < MIN_CONGESTED_MICROS || load.getDrainMicros() == 0) {
       return schedule.sampling();
     }
@@ -96,7 +104,11 @@ final class SamplingPolicy {
     if (Windows.getStart(limitMicros) > nowMicros + leadMicros) {
       return schedule.sampling();
     }
-    long endMicros = Math.max(nowMicros, Windows.getStart(limitMicros));
+    return createPause(nowMicros, Math.max(nowMicros, Windows.getStart(limitMicros)));
+  }
+
+  /** Returns a schedule that records until {@code endMicros}. */
+  private static Frame.Sampling createPause(long nowMicros, long endMicros) {
     long startMicros = Windows.getStart(nowMicros) - Windows.LENGTH_MICROS;
     return new Frame.Sampling(startMicros, getLeaseEnd(endMicros), startMicros, endMicros);
   }
@@ -108,7 +120,8 @@ final class SamplingPolicy {
         load.getDrainMicros()
             + (load.getLoadFactor() > 1 ? load.getBlockingMicros() : 0)
             - (startMicros - nowMicros);
-    if (remainingMicros > RESUME_DRAIN_MICROS) {
+    if (remainingMicros > RESUME_DRAIN_MICROS
+        || measureUnanalyzedMicros(load, nowMicros) > RESUME_ANALYSIS_MICROS) {
       return new Frame.Sampling(paused.fromMicros(), getLeaseEnd(nowMicros), 0, 0);
     }
     long lengthMicros =
@@ -119,6 +132,13 @@ final class SamplingPolicy {
     return lengthMicros > MAX_FIXED_SLICE_MICROS
         ? new Frame.Sampling(paused.fromMicros(), startMicros, startMicros, startMicros)
         : new Frame.Sampling(paused.fromMicros(), getLeaseEnd(endMicros), startMicros, endMicros);
+  }
+
+  /** Returns the recorded time that the slowest overloaded analysis has left, or 0. */
+  private long measureUnanalyzedMicros(ClusterLoad load, long nowMicros) {
+    return schedule
+        .sampling()
+        .measureRecordedMicros(Math.min(load.getAnalyzedMicros(), nowMicros), nowMicros);
   }
 
   /** Returns how long the fleet can record until a backlog of {@code drainMicros} is too large. */

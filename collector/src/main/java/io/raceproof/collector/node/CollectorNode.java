@@ -90,9 +90,6 @@ public final class CollectorNode {
   /** When this process first saw the end of a replay. */
   private long recoveredMicros = Long.MAX_VALUE;
 
-  /** Whether no replay has ended since this collector joined the map. */
-  private boolean rebuilding;
-
   private volatile boolean ready;
   private volatile boolean diskHung;
   private volatile long corruptRecordCount;
@@ -137,7 +134,7 @@ public final class CollectorNode {
         new ShardHost(
             peers,
             settings,
-            platform.createWorker("analysis"),
+            platform::createWorker,
             lateAccesses,
             candidates::addWitness,
             candidates::addTally);
@@ -211,6 +208,11 @@ public final class CollectorNode {
     return corruptRecordCount;
   }
 
+  /** See {@link ShardHost#getPairedAccessCount}. Thread-safe. */
+  public long getPairedAccessCount() {
+    return shards.getPairedAccessCount();
+  }
+
   public Ingestor getIngestor() {
     return ingestor;
   }
@@ -273,10 +275,8 @@ public final class CollectorNode {
     if (map.epoch() <= peers.getEpoch()) {
       return;
     }
-    boolean wasMember = peers.isSelfMember();
     router.setMap(map);
     peers.setMap(map);
-    rebuilding = peers.isSelfMember() && (rebuilding || !wasMember);
     publishedMap = map;
     formerWatermark.startEpoch(map.epoch(), peers.isSelfMember(), scheduler.getWallMicros());
     probation.startEpoch();
@@ -295,7 +295,6 @@ public final class CollectorNode {
   private void runTick() {
     scheduler.correctOffset(peers.isSelfMember() ? peers.getMap().collectors().size() : 0);
     peers.getMonitor().judgePeers();
-    rebuilding &= peers.isReplaying();
     probation.sendProbes(log.getWrittenBytes());
     if (!mustLeaveMap()) {
       controller.sendHeartbeatIfDue();
@@ -315,8 +314,8 @@ public final class CollectorNode {
       undrainedMicros = scheduler.getMonotonicMicros();
     }
     shuffler.sendRounds();
-    admission.updateDelays(shuffler.measureLagMicros());
-    flow.updateFlow();
+    admission.updateDelays();
+    flow.updateFlow(Math.min(shuffler.measureUnfinishedMicros(), shards.getUnfinishedMicros()));
     if (peers.isSelfMember()) {
       advanceAnalysis();
       broadcastProgress();
@@ -377,6 +376,7 @@ public final class CollectorNode {
     }
 
     boolean repairing = replicator.isRepairing();
+    PeerMessage.Absences absences = missingBatches.getAbsences();
     PeerMessage.Load load = flow.getLoad();
     for (Member member : peers.getMap().collectors()) {
       peers.sendMessage(
@@ -393,7 +393,8 @@ public final class CollectorNode {
               repairing,
               load,
               scheduler.createReading(member.incarnation()),
-              /* readsParsedAccesses= */ true));
+              /* readsParsedAccesses= */ true,
+              absences));
     }
   }
 
@@ -439,7 +440,7 @@ public final class CollectorNode {
         settings.copyCount() > 1 ? peers.getMonitor().getSlowPeerDelayMillis() : Map.of(),
         probation.getPassedMillis(),
         candidates.getOfferBacklog(),
-        rebuilding,
+        shards.isRebuilding(),
         flow.isSaturated());
   }
 
@@ -501,11 +502,14 @@ public final class CollectorNode {
 
   /** An eviction hides races but falsifies no witness, so it affects only the status. */
   private WindowView addEviction(WindowView view) {
-    WindowDefect eviction = shards.findEviction();
-    return eviction == null || eviction.endMicros() < view.coverage().fromMicros()
+    List<WindowDefect> losses =
+        shards.listLosses().stream()
+            .filter(loss -> loss.endMicros() >= view.coverage().fromMicros())
+            .toList();
+    return losses.isEmpty()
         ? view
         : new WindowView(
-            view.coverage().mergeWith(new Coverage(0, Long.MAX_VALUE, List.of(eviction))),
+            view.coverage().mergeWith(new Coverage(0, Long.MAX_VALUE, losses)),
             view.expiredBeforeMicros());
   }
 }

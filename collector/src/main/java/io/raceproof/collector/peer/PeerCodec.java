@@ -214,6 +214,9 @@ public final class PeerCodec {
       writer.writeVarLong(load.schedule().version());
       FrameCodec.writeSampling(writer, sampling);
       writer.writeBoolean(progress.readsParsedAccesses());
+      writer.writeVarLong(traffic.analyzedMicros());
+      writer.writeLong(progress.absences().knownFromMicros());
+      writer.writeLong(progress.absences().heldThroughMicros());
     }
   }
 
@@ -243,9 +246,14 @@ public final class PeerCodec {
               reader.readVarLong(),
               reader.readVarLong(),
               reader.readVarLong(),
-              reader.readVarLong());
+              reader.readVarLong(),
+              /* analyzedMicros= */ 0);
       schedule =
           new PeerMessage.SamplingSchedule(reader.readVarLong(), FrameCodec.readSampling(reader));
+    }
+    boolean readsParsedAccesses = reader.remaining() > 0 && reader.readBoolean();
+    if (traffic != null && reader.remaining() > 0) {
+      traffic = traffic.withAnalyzedMicros(reader.readVarLong());
     }
     return new PeerMessage.Progress(
         epoch,
@@ -259,6 +267,9 @@ public final class PeerCodec {
         repairing,
         new PeerMessage.Load(connectionCount, writeDelayMicros, overloaded, traffic, schedule),
         clock,
-        reader.remaining() > 0 && reader.readBoolean());
+        readsParsedAccesses,
+        reader.remaining() > 0
+            ? new PeerMessage.Absences(reader.readLong(), reader.readLong())
+            : PeerMessage.Absences.UNKNOWN);
   }
 }

@@ -91,8 +91,21 @@ public sealed interface PeerMessage {
       boolean repairing,
       Load load,
       ClockReading clock,
-      boolean readsParsedAccesses)
+      boolean readsParsedAccesses,
+      Absences absences)
       implements Fenced {}
+
+  /**
+   * What the sender knows of the collectors that have left the map.
+   *
+   * @param knownFromMicros it has seen every departure after this time
+   * @param heldThroughMicros by those departures, an absent collector may have the only intact copy
+   *     of a batch from before this time
+   */
+  record Absences(long knownFromMicros, long heldThroughMicros) {
+    /** From an earlier release. */
+    public static final Absences UNKNOWN = new Absences(Long.MAX_VALUE, 0);
+  }
 
   /**
    * The load on one collector.
@@ -114,14 +127,26 @@ public sealed interface PeerMessage {
    * @param backlogBytes the timely batches that are not yet stored
    * @param blockingBytes the late batches that leave their emitters no room to record a slice
    * @param offeredBytesPerSecond what the emitters would send without sampling
+   * @param analyzedMicros the time that the analysis has reached if it lacks capacity, or else 0
    */
   record Traffic(
       boolean congested,
       long backlogBytes,
       long blockingBytes,
       long offeredBytesPerSecond,
-      long storedBytesPerSecond) {
-    public static final Traffic NONE = new Traffic(false, 0, 0, 0, 0);
+      long storedBytesPerSecond,
+      long analyzedMicros) {
+    public static final Traffic NONE = new Traffic(false, 0, 0, 0, 0, 0);
+
+    Traffic withAnalyzedMicros(long micros) {
+      return new Traffic(
+          congested,
+          backlogBytes,
+          blockingBytes,
+          offeredBytesPerSecond,
+          storedBytesPerSecond,
+          micros);
+    }
   }
 
   /** The fleet's sampling. The highest {@code version} applies. */

@@ -71,6 +71,7 @@ final class ShufflePipeline {
   private boolean backlogged;
 
   private int maxRoundCount = MAX_ROUND_COUNT;
+  private long maxResendMicros = RESEND_MICROS;
   private int pauseFactor;
   private boolean paused;
 
@@ -113,6 +114,11 @@ final class ShufflePipeline {
 
   void setMaxRoundCount(int count) {
     maxRoundCount = count;
+  }
+
+  /** Doubles the time between the resends of a round, up to {@code micros}. */
+  void setMaxResendMicros(long micros) {
+    maxResendMicros = micros;
   }
 
   /** Follows each round by a pause of {@code factor} times the time that it took the thread. */
@@ -162,7 +168,7 @@ final class ShufflePipeline {
 
   /**
    * Returns how long the oldest batch has waited, not counting replays, silent peers and outliers
-   * that are about to be ejected, which refusing batches would not shorten. Call it at every tick.
+   * that are about to be ejected, which sampling would not shorten. Call it at every tick.
    */
   long measureLagMicros() {
     long now = scheduler.getMonotonicMicros();
@@ -254,7 +260,10 @@ final class ShufflePipeline {
         peers.sendMessage(member, request);
       }
     }
-    scheduler.scheduleTask(RESEND_MICROS, () -> sendUntilConfirmed(roundId, /* resend= */ true));
+    long waitedMicros = scheduler.getMonotonicMicros() - round.startMicros;
+    scheduler.scheduleTask(
+        Math.max(RESEND_MICROS, Math.min(maxResendMicros, waitedMicros)),
+        () -> sendUntilConfirmed(roundId, /* resend= */ true));
   }
 
   private void markShuffled(Round round) {

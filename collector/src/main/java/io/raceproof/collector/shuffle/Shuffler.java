@@ -26,14 +26,17 @@ public final class Shuffler {
 
   private static final int MIN_REPLAY_ROUND_COUNT = 2;
 
-  /**
-   * New batches share the shards' thread with a rebuild. From this lag, which is well below the one
-   * that withholds credits, each tick halves the replay's rounds in flight.
-   */
+  /** From this lag of the new batches, each tick halves the replay's rounds in flight. */
   private static final long MAX_LIVE_LAG_MICROS = 700_000;
+
+  /** A shorter wait of new batches is latency, and no backlog. */
+  private static final long MIN_BACKLOG_MICROS = 1_200_000;
 
   /** Limits a replay's rounds to a quarter of the thread that acknowledges batches. */
   private static final int REPLAY_PAUSE_FACTOR = 3;
+
+  /** A rebuild holds the rounds of a replay for as long as it is behind. */
+  private static final long MAX_REPLAY_RESEND_MICROS = 8_000_000;
 
   /** How long a replay lets the new batches catch up first, unless those wait for credits. */
   private static final long MAX_YIELD_MICROS = 2_000_000;
@@ -61,6 +64,7 @@ public final class Shuffler {
     this.live = createPipeline(platform.createWorker("shuffle"), settings);
     this.replay = createPipeline(platform.createWorker("replay"), settings);
     replay.setPauseFactor(REPLAY_PAUSE_FACTOR);
+    replay.setMaxResendMicros(MAX_REPLAY_RESEND_MICROS);
     this.replayIdleMicros = scheduler.getMonotonicMicros();
     this.clusterProcessedMicros = scheduler.getWallMicros();
   }
@@ -112,10 +116,13 @@ public final class Shuffler {
     return replay.getOldestMicros();
   }
 
-  /** Returns how long new batches wait for lack of capacity. Call it at every tick. */
-  public long measureLagMicros() {
+  /**
+   * Returns {@link #getProcessedMicros} if new batches wait for lack of capacity, or else {@link
+   * Long#MAX_VALUE}. Call it at every tick.
+   */
+  public long measureUnfinishedMicros() {
     liveLagMicros = live.measureLagMicros();
-    return liveLagMicros;
+    return liveLagMicros > MIN_BACKLOG_MICROS ? getProcessedMicros() : Long.MAX_VALUE;
   }
 
   public long getPendingEventCount() {

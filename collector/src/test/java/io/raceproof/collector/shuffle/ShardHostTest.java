@@ -12,12 +12,21 @@ import io.raceproof.collector.platform.Worker;
 import io.raceproof.collector.window.CoverageGaps;
 import io.raceproof.collector.window.UnrecordedWriterReporter;
 import io.raceproof.collector.window.WindowMonitor;
+import io.raceproof.protocol.batch.AccessRecord;
+import io.raceproof.protocol.batch.AccessSite;
+import io.raceproof.protocol.batch.AccessView;
+import io.raceproof.protocol.batch.BatchId;
+import io.raceproof.protocol.clock.Label;
 import io.raceproof.protocol.cluster.ClusterMap;
 import io.raceproof.protocol.cluster.Member;
 import io.raceproof.protocol.cluster.Role;
 import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.Position;
+import io.raceproof.protocol.event.ValueSummary;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Set;
@@ -40,7 +49,7 @@ class ShardHostTest implements Scheduler, Worker {
       new ShardHost(
           peers,
           CollectorSettings.DEFAULT,
-          this,
+          name -> this,
           new LateAccesses(CollectorSettings.DEFAULT),
           witness -> {},
           (key, tally) -> {});
@@ -50,8 +59,11 @@ class ShardHostTest implements Scheduler, Worker {
   void analyzeThroughTheStart() {
     peers.setMap(ClusterMap.EMPTY.rebalancePartitions(List.of(SELF), Set.of()));
     host.startEpoch();
-    advanceWatermark(START_MICROS);
-    runAllTasks();
+    // The second advance is the first of the rebuilt shard on the live thread.
+    for (int count = 0; count < 2; count++) {
+      advanceWatermark(START_MICROS);
+      runAllTasks();
+    }
   }
 
   @Test
@@ -70,13 +82,58 @@ class ShardHostTest implements Scheduler, Worker {
   }
 
   @Test
-  void oneSliceLeavesABacklogOfAtMostThirtySeconds() {
+  void sliceStaysShortBehindAnyBacklog() {
+    for (long second = 0; second < 100; second++) {
+      addRound(second, writeChunk(second));
+    }
+    runAllTasks();
     advanceWatermark(START_MICROS + 100 * SECOND);
 
     tasks.remove().run();
 
-    assertThat(host.getAnalyzedMicros())
-        .isBetween(START_MICROS + 70 * SECOND, START_MICROS + 71 * SECOND);
+    assertThat(host.getAnalyzedMicros()).isStrictlyBetween(START_MICROS, START_MICROS + SECOND);
+  }
+
+  @Test
+  void accessThatFailsToBeAddedIsDeclaredAndBlocksNoRound() {
+    byte[] chunk = writeChunk(0).unwrap().clone();
+    // The last value no longer ends, which a reader of the parsed form does not check.
+    Arrays.fill(chunk, chunk.length - 2, chunk.length, (byte) -1);
+    addRound(1, Bytes.wrap(chunk));
+    advanceWatermark(START_MICROS + SECOND);
+    runAllTasks();
+
+    assertThat(replies).containsExactly(new PeerMessage.ShuffleReply(peers.getEpoch(), 1));
+    assertThat(host.listLosses())
+        .singleElement()
+        .matches(loss -> loss.evidence().detail().contains("failed to analyze"));
+  }
+
+  private void addRound(long roundId, Bytes chunks) {
+    host.handleRequest(
+        SELF, new PeerMessage.ShuffleRequest(peers.getEpoch(), roundId, chunks, List.of()));
+  }
+
+  private static Bytes writeChunk(long second) {
+    long micros = START_MICROS + second * SECOND;
+    AccessSite site = new AccessSite(1, 1, 1, 0, false, false);
+    ChunkBuffer buffer = new ChunkBuffer();
+    buffer.setParsed(true);
+    buffer.startChunk();
+    buffer.addAccess(
+        AccessView.of(
+            new AccessRecord(
+                second,
+                0,
+                site,
+                AccessType.WRITE,
+                new Position(second, Label.of(1), micros, micros, micros),
+                ValueSummary.ofNumber(1),
+                ValueSummary.ofNumber(2),
+                false)),
+        0);
+    buffer.finishChunk(new BatchId(1, second), 0, micros);
+    return buffer.finishRound(List.of(site));
   }
 
   private void advanceWatermark(long sealedMicros) {
@@ -94,7 +151,8 @@ class ShardHostTest implements Scheduler, Worker {
             false,
             new PeerMessage.Load(0, 0, false, null, PeerMessage.SamplingSchedule.NONE),
             new PeerMessage.ClockReading(0, 0, 0, 0),
-            true));
+            true,
+            PeerMessage.Absences.UNKNOWN));
     host.advanceWatermark(
         new UnrecordedWriterReporter(
             peers,

@@ -94,6 +94,39 @@ class RetentionTest {
   }
 
   @Test
+  void batchThatNoCollectorHasReceivedDoesNotRetainTheLog() {
+    cluster.queue.runFor(RETENTION_MICROS);
+    SimulatedEmitter emitter = cluster.emitters.get(0);
+    emitter.withheldSequence = emitter.nextSequence + 1;
+    cluster.queue.runFor(20 * SECOND);
+    emitter.process.killProcess();
+    cluster.addCollector();
+    cluster.queue.runFor(200 * SECOND);
+
+    assertThat(measureReplayedMicros()).isLessThan(RETENTION_MICROS + 15 * SECOND);
+  }
+
+  @Test
+  void lateBatchFromItsEmitterStartsNoRebuildOfAllPartitions() {
+    SimulatedEmitter emitter = cluster.emitters.get(0);
+    emitter.withheldSequence = emitter.nextSequence + 1;
+    cluster.queue.runFor(20 * SECOND);
+    cluster.addCollector();
+    cluster.queue.runFor(10 * SECOND);
+    long epoch = cluster.controller.getMap().epoch();
+
+    cluster.collectors.forEach(collector -> collector.replayDelayMicros = 10 * SECOND);
+    cluster.addCollector();
+    cluster.queue.runFor(2 * SECOND);
+    cluster.collectors.forEach(collector -> collector.replayDelayMicros = 0);
+    emitter.withheldSequence = -1;
+    cluster.queue.runFor(40 * SECOND);
+
+    assertThat(emitter.session.getLedger().buffered()).isZero();
+    assertThat(cluster.controller.getMap().epoch()).isEqualTo(epoch + 1);
+  }
+
+  @Test
   void stalledJudgingDelaysNoAcknowledgementAndLosesNoWitness() {
     cluster.collectors.forEach(collector -> collector.judgeDelayMicros = 2 * RETENTION_MICROS);
     cluster.queue.runFor(2 * SECOND);

@@ -57,6 +57,9 @@ final class SimulatedCollector implements CollectorRegistry, CandidateSink {
   /** What the shards take for each 100 ms of event time, if it was not 0 at the start. */
   long analysisStepMicros;
 
+  /** What the shards take for each access that a pass pairs, if it was not 0 at the start. */
+  long accessCostMicros;
+
   long lookupDelayMicros;
 
   /** The duration of each task that judges windows or witnesses. */
@@ -128,9 +131,12 @@ final class SimulatedCollector implements CollectorRegistry, CandidateSink {
           process.createWorker(
               () -> cluster.network.drawDelayMicros() + diskDelayMicros,
               getDisk()::takeWriteMicros);
-      case "analysis" ->
-          analysisStepMicros > 0
-              ? process.createComputingWorker(() -> analysisStepMicros)
+      case "analysis", "backfill" ->
+          analysisStepMicros > 0 || accessCostMicros > 0
+              ? process.createComputingWorker(
+                  () -> analysisStepMicros,
+                  () -> accessCostMicros,
+                  () -> node.getPairedAccessCount())
               : process.createWorker(() -> analysisDelayMicros, () -> 0);
       case "candidates", "seals", "views" -> process.createWorker(() -> judgeDelayMicros, () -> 0);
       case "scrub" -> process.createWorker(() -> SCRUB_READ_MICROS + readDelayMicros, () -> 0);

@@ -20,6 +20,9 @@ final class SimulatedProcess implements Scheduler {
   private long stepMicros;
   private long computedMicros;
 
+  /** Returns the cost of the running task's work so far, besides its clock readings. */
+  private LongSupplier workMicros = () -> 0;
+
   private boolean alive = true;
   private boolean paused;
   private boolean busy;
@@ -36,7 +39,7 @@ final class SimulatedProcess implements Scheduler {
   @Override
   public long getMonotonicMicros() {
     computedMicros += stepMicros;
-    return queue.getNowMicros() - EventQueue.START_MICROS + computedMicros;
+    return queue.getNowMicros() - EventQueue.START_MICROS + computedMicros + workMicros.getAsLong();
   }
 
   @Override
@@ -83,14 +86,17 @@ final class SimulatedProcess implements Scheduler {
   }
 
   /**
-   * Returns a worker whose tasks compute for {@code stepCosts} between two readings of the clock.
+   * Returns a worker whose tasks compute for {@code stepCosts} between two readings of the clock,
+   * and for {@code unitCosts} whenever {@code unitCounts} rises by one.
    */
-  Worker createComputingWorker(LongSupplier stepCosts) {
+  Worker createComputingWorker(
+      LongSupplier stepCosts, LongSupplier unitCosts, LongSupplier unitCounts) {
     Worker instant =
         createWorker(
             () -> 0,
             () -> {
-              long micros = Math.max(0, computedMicros);
+              long micros = Math.max(0, computedMicros) + workMicros.getAsLong();
+              workMicros = () -> 0;
               stepMicros = 0;
               computedMicros = 0;
               return micros;
@@ -106,6 +112,9 @@ final class SimulatedProcess implements Scheduler {
                     () -> {
                       stepMicros = stepCosts.getAsLong();
                       computedMicros = -stepMicros;
+                      long startCount = unitCounts.getAsLong();
+                      workMicros =
+                          () -> (unitCounts.getAsLong() - startCount) * unitCosts.getAsLong();
                       return task.call();
                     },
                     result -> {

@@ -94,6 +94,27 @@ class SlowCollectorTest {
   }
 
   @Test
+  void neitherAReturnNorAShortDelayRestartsARunningReplay() {
+    addCollectors(10);
+    cluster.collectors.forEach(collector -> collector.replayDelayMicros = 20 * SECOND);
+    first.process.setPaused(true);
+    cluster.queue.runFor(4 * SECOND);
+    first.process.setPaused(false);
+    cluster.collectors.forEach(collector -> collector.replayDelayMicros = 0);
+    long epoch = cluster.controller.getMap().epoch();
+
+    SimulatedCollector second = cluster.collectors.get(1);
+    second.process.setPaused(true);
+    cluster.queue.runFor(4 * SECOND);
+    second.process.setPaused(false);
+    cluster.queue.runFor(10 * SECOND);
+    assertThat(cluster.controller.getMap().epoch()).isEqualTo(epoch);
+
+    cluster.queue.runFor(10 * SECOND);
+    assertThat(listMemberIds()).hasSize(10);
+  }
+
+  @Test
   void ejectsNoMoreThanTheLimit() {
     addCollectors(8);
     List<SimulatedCollector> slow = cluster.collectors.subList(0, 2);

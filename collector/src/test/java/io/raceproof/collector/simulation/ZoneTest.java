@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.batch.BatchId;
 import io.raceproof.protocol.cluster.Member;
+import io.raceproof.protocol.codec.Bytes;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -96,6 +97,23 @@ class ZoneTest {
     assertThat(listBatchesInOneZone()).isEmpty();
     assertThat(cluster.controller.getStatus().alerts()).noneMatch(alert -> alert.contains("zone"));
     assertThat(simulation.finishHistory().violations).isEmpty();
+  }
+
+  @Test
+  void waitForTwoLostZonesStartsNoSampling() {
+    startCluster("abcabc", true);
+    cluster.queue.scheduleTask(
+        60 * SECOND, () -> listCollectors("bc").forEach(SimulatedCollector::losePower));
+
+    for (int count = 0; count < 100 * 80; count++) {
+      byte[] body = new byte[1000];
+      cluster.queue.random.nextBytes(body);
+      simulation.workload.emitRead(
+          cluster.emitters.get(count % cluster.emitters.size()), Bytes.wrap(body));
+      cluster.queue.runFor(SECOND / 80);
+    }
+
+    assertThat(cluster.emitters).allMatch(emitter -> emitter.session.getLedger().sampledOut() == 0);
   }
 
   @Test

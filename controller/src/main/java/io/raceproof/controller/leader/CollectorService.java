@@ -139,7 +139,7 @@ final class CollectorService implements CollectorRegistry {
       if (reason.isPresent()) {
         access.commitCommand(
             new StateCommand.AddCollector(member, heartbeat.mapEpoch(), access.getTime()));
-        access.runLocked(state -> ejections.markAdmitted(member));
+        access.runLocked(state -> ejections.markAdmitted(member, access.getTime()));
         LOG.info("Added collector {}: {}", member.id(), reason.get());
       }
     } finally {
@@ -164,7 +164,8 @@ final class CollectorService implements CollectorRegistry {
       return Optional.of("the other collectors do not span two failure domains");
     }
     Duration probation = EjectionPolicy.getProbation(membership, member, access.getTime());
-    if (heartbeat.health().probationMillis() >= probation.toMillis()) {
+    if (heartbeat.health().probationMillis() >= probation.toMillis()
+        && !ejections.delaysAdmission(membership.getMap(), member, access.getTime())) {
       return Optional.of("it has passed the load test for " + probation.toSeconds() + " s");
     }
     ejections.markEjected(member, access.getTime());

@@ -37,6 +37,11 @@ final class EjectionPolicy {
   /** A slow collector can itself prolong a rebuild, so that explains its delay only this long. */
   private static final Duration MAX_REBUILD_TIME = Duration.ofMinutes(2);
 
+  /**
+   * Collectors that return within this time of another restart only the beginning of its replay.
+   */
+  private static final Duration ADMISSION_GROUP_TIME = Duration.ofSeconds(3);
+
   /** A member that {@code reporterCount} peers, a majority, have measured as slow. */
   record Outlier(Member member, int reporterCount, long maxDelayMillis) {}
 
@@ -53,6 +58,7 @@ final class EjectionPolicy {
   private final Map<String, Instant> rebuildStartTimes = new HashMap<>();
 
   private final Set<String> saturatedIds = new HashSet<>();
+  private Instant lastAdmissionAt = Instant.MIN;
 
   void recordHealth(Member reporter, CollectorHealth health, Instant now) {
     if (health.rebuilding()) {
@@ -78,7 +84,18 @@ final class EjectionPolicy {
     ejections.put(member.id(), new Ejection(member.getZoneOrDomain(), now));
   }
 
-  void markAdmitted(Member member) {
+  /**
+   * Whether {@code member} should return only after the running rebuild, which a new map would
+   * restart. A saturated cluster needs its capacity at once.
+   */
+  boolean delaysAdmission(ClusterMap map, Member member, Instant now) {
+    return now.isAfter(lastAdmissionAt.plus(ADMISSION_GROUP_TIME))
+        && map.collectors().stream().anyMatch(other -> isRebuilding(other, now))
+        && !areOthersSaturated(map, member);
+  }
+
+  void markAdmitted(Member member, Instant now) {
+    lastAdmissionAt = now;
     ejections.remove(member.id());
     reports
         .keySet()
@@ -140,13 +157,20 @@ final class EjectionPolicy {
    * would then add to the load that delays it.
    */
   boolean isDelayExplained(ClusterMap map, Member member, Instant now) {
+    return isRebuilding(member, now) || areOthersSaturated(map, member);
+  }
+
+  private boolean isRebuilding(Member member, Instant now) {
     Instant rebuildStartAt = rebuildStartTimes.get(member.id());
+    return rebuildStartAt != null && now.isBefore(rebuildStartAt.plus(MAX_REBUILD_TIME));
+  }
+
+  private boolean areOthersSaturated(ClusterMap map, Member member) {
     long saturatedCount =
         map.collectors().stream()
             .filter(other -> !other.equals(member) && saturatedIds.contains(other.id()))
             .count();
-    return (rebuildStartAt != null && now.isBefore(rebuildStartAt.plus(MAX_REBUILD_TIME)))
-        || (saturatedCount > 0 && 2 * saturatedCount >= map.collectors().size() - 1);
+    return saturatedCount > 0 && 2 * saturatedCount >= map.collectors().size() - 1;
   }
 
   /** Whether the other active members span two failure domains. */

@@ -9,7 +9,7 @@ import java.util.Objects;
  * @param slowPeerDelayMillis the round trip of each peer that is an outlier, by incarnation
  * @param probationMillis for how long an ejected collector has carried a member's traffic in time
  * @param offerBacklog empty from a collector of an earlier release
- * @param rebuilding whether it has joined the map, and the replay into its partitions is running
+ * @param rebuilding whether it has acquired partitions whose analysis has not caught up yet
  * @param saturated whether its own thread or disk has recently limited its ingestion
  */
 public record CollectorHealth(

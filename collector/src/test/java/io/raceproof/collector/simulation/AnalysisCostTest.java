@@ -1,0 +1,138 @@
+package io.raceproof.collector.simulation;
+
+import static io.raceproof.collector.simulation.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raceproof.protocol.batch.EmitterLedger;
+import io.raceproof.protocol.codec.Bytes;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Four collectors pay for each access that they analyze, and the load never changes. */
+class AnalysisCostTest {
+  private static final int COLLECTOR_COUNT = 4;
+  private static final int READS_PER_SECOND = 100;
+
+  /** The races add about six accesses per second. */
+  private static final long FULL_COST_MICROS = COLLECTOR_COUNT * SECOND / (READS_PER_SECOND + 6);
+
+  private final Simulation simulation = new Simulation(1, COLLECTOR_COUNT, index -> null);
+  private final SimulatedCluster cluster = simulation.cluster;
+  private final SimulatedCollector first = cluster.collectors.get(0);
+
+  @BeforeEach
+  void startAtHalfOfTheCapacity() {
+    for (SimulatedCollector collector : cluster.collectors) {
+      collector.losePower();
+      setLoadPercent(collector, 50);
+      collector.startProcess();
+    }
+    cluster.queue.runFor(10 * SECOND);
+    simulation.startRaces();
+    runLoad(30);
+  }
+
+  @AfterEach
+  void checkPromises() {
+    assertThat(simulation.finishHistory().violations).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {130, 400})
+  void slowAnalysisMakesTheFleetSampleAndDelaysNoAcknowledgement(int loadPercent) {
+    long startMicros = cluster.queue.getNowMicros();
+    long formerCount = countEvents(EmitterLedger::emitted);
+    setLoadPercent(first, loadPercent);
+    runLoad(180);
+    setLoadPercent(first, 50);
+
+    assertThat(measureMaxAcknowledgementMicros(startMicros)).isLessThan(SECOND);
+    double recordedShare =
+        1
+            - (double) countEvents(EmitterLedger::sampledOut)
+                / (countEvents(EmitterLedger::emitted) - formerCount);
+    assertThat(recordedShare * loadPercent).isBetween(70.0, 140.0);
+    runLoad(30);
+    assertNewRacesComplete();
+  }
+
+  @Test
+  void newRacesOfMovedPartitionsDoNotWaitForALongReplay() {
+    cluster.collectors.forEach(collector -> collector.replayDelayMicros = 15 * SECOND);
+    first.losePower();
+    runLoad(6);
+    long startMicros = cluster.queue.getNowMicros();
+
+    for (int round = 0; round < 6; round++) {
+      assertNewRacesComplete();
+    }
+    cluster.collectors.forEach(collector -> collector.replayDelayMicros = 0);
+    for (int round = 0; round < 6; round++) {
+      assertNewRacesComplete();
+    }
+
+    assertThat(measureMaxAcknowledgementMicros(startMicros)).isLessThan(SECOND);
+    assertThat(countEvents(EmitterLedger::sampledOut)).isZero();
+  }
+
+  @Test
+  void endOfALongReplayDelaysNoAcknowledgement() {
+    cluster.collectors.forEach(collector -> collector.replayDelayMicros = 120 * SECOND);
+    first.losePower();
+    runLoad(6);
+    long startMicros = cluster.queue.getNowMicros();
+    cluster.collectors.forEach(collector -> collector.replayDelayMicros = 0);
+    runLoad(240);
+
+    assertThat(measureMaxAcknowledgementMicros(startMicros)).isLessThan(SECOND);
+    assertThat(countEvents(EmitterLedger::sampledOut)).isZero();
+    assertNewRacesComplete();
+  }
+
+  private static void setLoadPercent(SimulatedCollector collector, int percent) {
+    collector.accessCostMicros = FULL_COST_MICROS * percent / 100;
+  }
+
+  private void runLoad(int seconds) {
+    for (int count = 0; count < READS_PER_SECOND * seconds; count++) {
+      byte[] body = new byte[1000];
+      cluster.queue.random.nextBytes(body);
+      simulation.workload.emitRead(
+          cluster.emitters.get(count % cluster.emitters.size()), Bytes.wrap(body));
+      cluster.queue.runFor(SECOND / READS_PER_SECOND);
+    }
+  }
+
+  /** The races of the next 5 s have complete candidates 5 s after that. */
+  private void assertNewRacesComplete() {
+    int firstIndex = simulation.workload.races.size();
+    runLoad(5);
+    List<Long> keyHashes =
+        simulation.workload.races.stream().skip(firstIndex).map(Workload.Race::keyHash).toList();
+    runLoad(5);
+    assertThat(cluster.history.listCompleteKeyHashes()).containsAll(keyHashes);
+  }
+
+  private long countEvents(ToLongFunction<EmitterLedger> field) {
+    return cluster.emitters.stream()
+        .map(emitter -> emitter.session.getLedger())
+        .mapToLong(field)
+        .sum();
+  }
+
+  private long measureMaxAcknowledgementMicros(long startMicros) {
+    long nowMicros = cluster.queue.getNowMicros();
+    return cluster.history.batches.values().stream()
+        .filter(sent -> sent.batch.header().createdMicros() > startMicros)
+        .mapToLong(
+            sent ->
+                Math.min(nowMicros, sent.acknowledgedMicros) - sent.batch.header().createdMicros())
+        .max()
+        .orElseThrow();
+  }
+}
