@@ -77,6 +77,15 @@ public record Assessment(
         proofs, reason, score, likely, outcomeKey, question, unverifiedProofs, offset);
   }
 
+  /**
+   * Returns these facts for a race whose runs may not be those of its whole requests, for {@code
+   * reason}. No setting reports it.
+   */
+  public Assessment vetoReport(String reason) {
+    return new Assessment(
+        proofs, reason, score, /* likely= */ false, outcomeKey, question, unverifiedProofs, offset);
+  }
+
   /** Returns these facts for a race that production went on to offset, as {@code reason} says. */
   public Assessment markOffset(String reason) {
     return new Assessment(

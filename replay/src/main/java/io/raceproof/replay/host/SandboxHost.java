@@ -50,6 +50,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -160,13 +161,12 @@ public final class SandboxHost {
               testbed,
               stores,
               prove.declarations(),
-              (candidate, readers, search) ->
+              (candidate, readers) ->
                   MinimizingProver.proveCandidate(
                       candidate,
                       readers,
                       prove.provenCauses(),
                       new TokenAliases(catalogSecrets.configuredFields()),
-                      search,
                       source ->
                           new Prover(
                               testbed,
@@ -219,7 +219,7 @@ public final class SandboxHost {
     if (raw.verdict() instanceof Verdict.Reproduced reproduced && !hasLostProcess()) {
       worker.sendMessage(
           new HostMessage.EarlyProof(
-              addStartupCalls(redactProof(candidate, reproduced)).proof(),
+              addStartupCalls(candidate, redactProof(candidate, reproduced)).proof(),
               minimization.candidate()));
     }
     return minimization.action().get();
@@ -276,7 +276,7 @@ public final class SandboxHost {
                 .map(event -> event.site().endpoint())
                 .orElse(""));
     return verdict instanceof Verdict.Reproduced confirmed
-        ? addStartupCalls(redactProof(candidate, confirmed))
+        ? addStartupCalls(candidate, redactProof(candidate, confirmed))
         : redactor.maskVerdict(verdict);
   }
 
@@ -290,12 +290,16 @@ public final class SandboxHost {
         minimized);
   }
 
-  private Verdict.Reproduced addStartupCalls(Verdict.Reproduced confirmed) {
+  /** A rerun starts all services of {@code candidate}. */
+  private Verdict.Reproduced addStartupCalls(Candidate candidate, Verdict.Reproduced confirmed) {
     Proof proof = confirmed.proof();
+    List<String> services =
+        Stream.concat(proof.listServices().stream(), candidate.getBuildDigests().keySet().stream())
+            .distinct()
+            .toList();
     return new Verdict.Reproduced(
         proof.withFetchedEvidence(
-            proof.borrowedEvents(),
-            testbed.getStartupReplies().listRecordings(proof.listServices())),
+            proof.borrowedEvents(), testbed.getStartupReplies().listRecordings(services)),
         confirmed.minimizedCandidate());
   }
 

@@ -16,9 +16,9 @@ import io.raceproof.replay.redact.TokenAliases;
 import java.time.InstantSource;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /**
@@ -33,7 +33,6 @@ public final class MinimizingProver {
       ReaderSource readers,
       ProvenCauses provenCauses,
       TokenAliases aliases,
-      BiFunction<Prover, Candidate, Verdict> search,
       Function<ReaderSource, Prover> proverFactory) {
     Set<ReaderExamples> answers = new LinkedHashSet<>();
     Prover prover =
@@ -43,38 +42,69 @@ public final class MinimizingProver {
               answers.add(new ReaderExamples(keys, traces));
               return traces;
             });
-    Verdict verdict = search.apply(prover, candidate);
+    Verdict verdict = prover.proveCandidate(candidate);
     if (verdict instanceof Verdict.Reproduced confirmed
         && confirmed.proof().evidence() == Evidence.PREDICTED) {
       Optional<Verdict> doubt =
           aliases.findDoubt(
-              candidate, variant -> search.apply(proverFactory.apply(readers), variant));
+              candidate, variant -> proverFactory.apply(readers).proveCandidate(variant));
       if (doubt.isPresent()) {
         return RawVerdict.ofFinal(doubt.get());
       }
     }
-    return (verdict instanceof Verdict.Reproduced confirmed
-            && !provenCauses.isReported(confirmed.proof()))
-        ? new RawVerdict(
+    if (!(verdict instanceof Verdict.Reproduced confirmed)) {
+      return RawVerdict.ofFinal(verdict);
+    }
+    Optional<String> veto = prover.findVeto(confirmed.proof());
+    RawVerdict unvetoed =
+        new RawVerdict(
             verdict,
             new RawVerdict.Minimization(
                 candidate,
                 () ->
-                    new Minimizer(
-                            new ProofInput(candidate, List.copyOf(answers)),
-                            confirmed.proof(),
-                            new SandboxVariants(prover.createVariantRunner(), confirmed.proof()),
-                            InstantSource.system())
-                        .minimizeProof()))
-        : RawVerdict.ofFinal(verdict);
+                    minimizeProof(
+                        new ProofInput(candidate, List.copyOf(answers)),
+                        confirmed.proof(),
+                        prover.createVariantRunner())));
+    RawVerdict raw = veto.map(unvetoed::vetoReport).orElse(unvetoed);
+    return provenCauses.isReported(((Verdict.Reproduced) raw.verdict()).proof())
+        ? RawVerdict.ofFinal(raw.verdict())
+        : raw;
+  }
+
+  /** Each trial runs all services only if the result of the cheaper trials fails in those. */
+  private static Verdict minimizeProof(ProofInput input, Proof proof, VariantRunner runner) {
+    SandboxVariants whole = new SandboxVariants(runner, proof, /* runsAllServices= */ true);
+    Verdict.Reproduced minimized =
+        new Minimizer(
+                input,
+                proof,
+                new SandboxVariants(runner, proof, /* runsAllServices= */ false),
+                InstantSource.system())
+            .minimizeProof();
+    return whole.keepsWholePath(Objects.requireNonNull(minimized.minimizedCandidate()))
+        ? minimized
+        : new Minimizer(input, proof, whole, InstantSource.system()).minimizeProof();
   }
 
   /** A store may reject a token with any exception, as for a column of an enum type. */
-  private record SandboxVariants(VariantRunner runner, Proof proof) implements VariantProver {
+  private record SandboxVariants(VariantRunner runner, Proof proof, boolean runsAllServices)
+      implements VariantProver {
+    boolean keepsWholePath(Candidate variant) {
+      try {
+        return !runsAllServices || runner.keepsWholePath(variant);
+      } catch (RuntimeException failure) {
+        return false;
+      }
+    }
+
     @Override
     public PathComparison comparePath(ProofInput variant) {
       try {
-        return runner.comparePath(variant.candidate(), proof);
+        PathComparison comparison = runner.comparePath(variant.candidate(), proof);
+        return comparison == PathComparison.EQUAL && !keepsWholePath(variant.candidate())
+            ? PathComparison.DIFFERENT
+            : comparison;
       } catch (RuntimeException failure) {
         return PathComparison.DIFFERENT;
       }
@@ -91,6 +121,9 @@ public final class MinimizingProver {
 
     @Override
     public Verdict proveVariant(ProofInput variant, boolean searchesRepairs) {
+      if (!keepsWholePath(variant.candidate())) {
+        return new Verdict.Inconclusive("The variant takes another path in a stubbed service", "");
+      }
       try {
         return runner.proveVariant(
             variant.candidate(),

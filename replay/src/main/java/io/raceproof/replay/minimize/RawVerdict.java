@@ -19,23 +19,21 @@ public record RawVerdict(Verdict verdict, @Nullable Minimization minimization) {
   }
 
   /** Returns this verdict with a proof that makes no report, before and after its minimization. */
-  public RawVerdict markUnwitnessed(String reason) {
+  public RawVerdict vetoReport(String reason) {
     Minimization original = minimization;
     return new RawVerdict(
-        markUnwitnessed(verdict, reason),
+        vetoReport(verdict, reason),
         original == null
             ? null
             : new Minimization(
-                original.candidate, () -> markUnwitnessed(original.action.get(), reason)));
+                original.candidate, () -> vetoReport(original.action.get(), reason)));
   }
 
-  private static Verdict markUnwitnessed(Verdict verdict, String reason) {
+  private static Verdict vetoReport(Verdict verdict, String reason) {
     return verdict instanceof Verdict.Reproduced reproduced
             && reproduced.proof().assessment() != null
         ? new Verdict.Reproduced(
-            reproduced
-                .proof()
-                .withAssessment(reproduced.proof().assessment().markUnwitnessed(reason)),
+            reproduced.proof().withAssessment(reproduced.proof().assessment().vetoReport(reason)),
             reproduced.minimizedCandidate())
         : verdict;
   }

@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -90,9 +91,7 @@ public final class LiveSet {
 
   private boolean isSeed(Event event) {
     boolean root = event.getPath().depth() == 1;
-    boolean effect =
-        event.kind() == EventKind.CALL
-            && Events.findDependencyKind(event, source.declarations()) == Dependency.Kind.EFFECT;
+    boolean effect = isEffect(event);
     return scope == Scope.WHOLE
         ? root || effect || Events.isPublish(event)
         : (root && event.kind() == EventKind.ENTRY && findOwnPublish(event).isEmpty())
@@ -153,6 +152,11 @@ public final class LiveSet {
     return anchors;
   }
 
+  /** Whether this set runs an entry that {@code other}, a set of the same recording, does not. */
+  public boolean exceeds(LiveSet other) {
+    return !other.entryIds.containsAll(entryIds);
+  }
+
   /** Returns a copy of the routes whose calls go to real processes. */
   public Set<String> getRoutes() {
     return Set.copyOf(routes);
@@ -193,22 +197,45 @@ public final class LiveSet {
     return true;
   }
 
-  /** Lists the commands whose handlers must run for a proof. See {@link OrderDependence}. */
-  public List<Event> listOrderDependentCommands() {
-    return new OrderDependence(source, inertKeys).listCommands();
+  /**
+   * Makes each entry of the actors live that the catalog can run, unless it is a declared effect.
+   */
+  void addAllEntries() {
+    addPathsTo(actorEvents.stream().filter(event -> event.kind() == EventKind.ENTRY));
   }
 
-  /** Makes the handlers of those commands live where it can, and returns whether that added any. */
-  public boolean addOrderDependentHandlers() {
-    List<Event> stubbed =
-        listOrderDependentCommands().stream()
-            .filter(command -> !contains(command) && canRun(command))
-            .toList();
-    stubbed.forEach(this::addPathTo);
-    if (!stubbed.isEmpty()) {
-      addDependents();
-    }
-    return !stubbed.isEmpty();
+  /** As {@link #addAllEntries}, for the handlers of {@link #listStubbedConflicts}. */
+  void addConflictingEntries() {
+    addPathsTo(listStubbedConflicts().stream());
+  }
+
+  private void addPathsTo(Stream<Event> events) {
+    events.filter(event -> canRun(event) && !isBehindEffect(event)).forEach(this::addPathTo);
+    addDependents();
+  }
+
+  /**
+   * Lists the commands that do not run although another actor writes their key, or uses a key that
+   * they write. Their handlers' recorded replies may hold only for production's order.
+   */
+  public List<Event> listStubbedConflicts() {
+    return sharedKeys.listConflictingEvents().stream()
+        .filter(event -> !contains(event) && !isBehindEffect(event))
+        .toList();
+  }
+
+  /** A declared effect counts only as a stubbed call. */
+  private boolean isBehindEffect(Event event) {
+    return IntStream.range(1, event.getPath().depth())
+        .mapToObj(
+            depth -> new EventId(event.position().traceId(), event.getPath().getPrefix(depth)))
+        .flatMap(id -> recording.findEvent(id).stream())
+        .anyMatch(this::isEffect);
+  }
+
+  private boolean isEffect(Event event) {
+    return event.kind() == EventKind.CALL
+        && Events.findDependencyKind(event, source.declarations()) == Dependency.Kind.EFFECT;
   }
 
   /** Makes the callees of the recorded {@code calls} live, if {@link Scope#WHOLE} runs them. */
@@ -452,6 +479,7 @@ public final class LiveSet {
   private boolean mayChangeLiveMemory(Event call) {
     return scope != Scope.WHOLE
         && scope != Scope.SINGLE_KEY
+        && !isEffect(call)
         && recording.findCalleeEntry(call).map(Event::origin).filter(origins::contains).isPresent();
   }
 

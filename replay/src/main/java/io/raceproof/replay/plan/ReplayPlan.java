@@ -8,6 +8,7 @@ import io.raceproof.protocol.event.Resource;
 import io.raceproof.stores.api.StoreDrivers;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -126,21 +127,43 @@ public record ReplayPlan(
 
   /** Returns this plan with the live set of {@code scope}, which must not be the subtrees'. */
   public ReplayPlan withScope(Scope scope) {
-    ReplayPlan plan =
-        new ReplayPlan(
-            recording,
-            declarations,
-            contested,
-            actors,
-            eventsByActor,
-            liveSet.withScope(scope),
-            argumentNoise,
-            issueOrder);
+    ReplayPlan plan = withLiveSet(liveSet.withScope(scope));
     boolean grown = scope == Scope.FEASIBLE_ORDER;
     while (grown) {
       grown = plan.liveSet.addWholeCallees(new OutsideOrder(plan).listOrderingCalls());
     }
     return plan;
+  }
+
+  /** Returns this plan with every catalog service of its actors live. */
+  public ReplayPlan withAllServices() {
+    return widenLiveSet(LiveSet::addAllEntries);
+  }
+
+  /** Returns this plan with those catalog services live whose commands conflict with an actor's. */
+  public ReplayPlan withConflictingServices() {
+    return widenLiveSet(LiveSet::addConflictingEntries);
+  }
+
+  /** A slice keeps its inert keys, which would otherwise multiply the schedules. */
+  private ReplayPlan widenLiveSet(Consumer<LiveSet> growth) {
+    LiveSet wider =
+        liveSet.withScope(liveSet.getScope() == Scope.WHOLE ? Scope.WHOLE : Scope.FEASIBLE_ORDER);
+    wider.addAll(liveSet);
+    growth.accept(wider);
+    return withLiveSet(wider);
+  }
+
+  private ReplayPlan withLiveSet(LiveSet replacement) {
+    return new ReplayPlan(
+        recording,
+        declarations,
+        contested,
+        actors,
+        eventsByActor,
+        replacement,
+        argumentNoise,
+        issueOrder);
   }
 
   /**

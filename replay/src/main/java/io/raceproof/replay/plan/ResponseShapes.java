@@ -1,34 +1,25 @@
 package io.raceproof.replay.plan;
 
-import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Event;
-import io.raceproof.protocol.event.ValueSummary;
 import io.raceproof.protocol.http.HttpHeader;
 import io.raceproof.protocol.http.RecordedResponse;
-import java.util.Collection;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Describes what the response of an HTTP entry tells its caller. */
 public final class ResponseShapes {
   private static final String STATUS_NAME = "status";
   private static final Pattern TRANSPORT_HEADER =
-      Pattern.compile("(?i)header\\.(date|content-length)\\[\\d+]");
-  private static final Pattern INTEGER = Pattern.compile("-?\\d+");
+      Pattern.compile("(?i)header\\.(date|content-length|connection|keep-alive)\\[\\d+]");
   private static final Pattern NUMBER = Pattern.compile("-?\\d+(\\.\\d+)?");
   private static final Pattern TIME_OR_ID = Pattern.compile("(?=.*\\d)[\\p{XDigit}.:TZ+-]{8,}");
   private static final Pattern WORD =
       Pattern.compile("-?[\\p{L}\\d]([\\p{L}\\d.:+-]*[\\p{L}\\d])?");
   private static final int MIN_ID_LENGTH = 4;
-
-  /** A stored value may equal these by chance. */
-  private static final Pattern FLAG = Pattern.compile("[01]");
 
   private ResponseShapes() {}
 
@@ -37,7 +28,10 @@ public final class ResponseShapes {
     return addStatus(parseFieldsAndHeaders(entry), entry);
   }
 
-  /** As {@link #describeOwnContent}, without numbers, times and hexadecimal ids. */
+  /**
+   * As {@link #describeResponse}, without its date, its length, the echoes of its request, numbers,
+   * times and hexadecimal ids.
+   */
   public static Map<String, String> describeShape(Event entry) {
     Map<String, String> fields = parseOwnContent(entry);
     fields.replaceAll(
@@ -46,48 +40,13 @@ public final class ResponseShapes {
     return addStatus(fields, entry);
   }
 
-  /** As {@link #describeResponse}, without its date, its length and the echoes of its request. */
-  static Map<String, String> describeOwnContent(Event entry) {
-    return addStatus(parseOwnContent(entry), entry);
+  public static int getStatus(Event entry) {
+    return RecordedResponse.decode(entry.operation().response()).status();
   }
 
-  /**
-   * As {@link #describeShape}, but with each integer that may be a result code, because none of
-   * {@code actorEvents} reads or stores it. Equal descriptions show one decision. Different ones do
-   * not show two.
-   */
-  public static Map<String, String> describeDecision(Event entry, List<Event> actorEvents) {
-    List<ValueSummary> stored =
-        InertKeys.streamUses(actorEvents)
-            .flatMap(use -> Stream.of(use.access().before(), use.access().after()))
-            .toList();
-    Predicate<String> isData =
-        word ->
-            INTEGER.matcher(word).matches()
-                ? !FLAG.matcher(word).matches()
-                    && stored.stream().anyMatch(ValueSummary.of(Bytes.ofUtf8(word))::isKnownEqual)
-                : NUMBER.matcher(word).matches() || TIME_OR_ID.matcher(word).matches();
-    Map<String, String> fields = parseOwnContent(entry);
-    fields.replaceAll((name, value) -> removeWords(value, isData));
-    return addStatus(fields, entry);
-  }
-
-  /**
-   * As {@link #describeDecision}, without each value that may be an echo or contain an id.
-   * Different descriptions show two decisions. Equal ones do not show one.
-   */
-  public static Map<String, String> describeCertainDecision(Event entry, List<Event> actorEvents) {
-    Collection<String> ownValues = HttpFields.parseRequest(entry).values();
-    Map<String, String> fields = describeDecision(entry, actorEvents);
-    parseFieldsAndHeaders(entry)
-        .forEach(
-            (name, value) -> {
-              if (ownValues.contains(value)
-                  || (hasDigit(value) && !INTEGER.matcher(value).matches())) {
-                fields.replace(name, "");
-              }
-            });
-    return fields;
+  /** Whether the field {@code name} of a description is a header that no handler decides. */
+  public static boolean isTransportHeader(String name) {
+    return TRANSPORT_HEADER.matcher(name).matches();
   }
 
   /**
@@ -105,7 +64,7 @@ public final class ResponseShapes {
             .filter(value -> value.length() >= MIN_ID_LENGTH && hasDigit(value))
             .collect(Collectors.toSet());
     Map<String, String> fields = parseFieldsAndHeaders(entry);
-    fields.keySet().removeIf(TRANSPORT_HEADER.asMatchPredicate());
+    fields.keySet().removeIf(ResponseShapes::isTransportHeader);
     fields.replaceAll(
         (name, value) ->
             ids.contains(value) || namedValues.contains(Map.entry(getSimpleName(name), value))
@@ -139,9 +98,7 @@ public final class ResponseShapes {
 
   private static Map<String, String> addStatus(Map<String, String> fields, Event entry) {
     Map<String, String> described = new HashMap<>(fields);
-    described.put(
-        STATUS_NAME,
-        Integer.toString(RecordedResponse.decode(entry.operation().response()).status()));
+    described.put(STATUS_NAME, Integer.toString(getStatus(entry)));
     return described;
   }
 }

@@ -43,6 +43,26 @@ final class SharedKeys {
         .toList();
   }
 
+  /** Lists the commands that conflict with a command of another actor, on inert keys too. */
+  List<Event> listConflictingEvents() {
+    return uses.stream()
+        .filter(
+            use ->
+                usesByKey.getOrDefault(use.access.resource().withoutField(), List.of()).stream()
+                    .anyMatch(other -> isConflict(use, other)))
+        .map(Use::event)
+        .distinct()
+        .toList();
+  }
+
+  /** A delivery's own accesses only take its message from the queue. */
+  private static boolean isConflict(Use first, Use second) {
+    return first.actor != second.actor
+        && !Events.isDelivery(first.event)
+        && !Events.isDelivery(second.event)
+        && Events.conflict(first.event, second.event);
+  }
+
   /** Streams the events of all actors that share a key with {@code event}. */
   Stream<Event> streamDependents(Event event) {
     return event.accesses().stream().flatMap(this::streamDependentUses).map(Use::event);

@@ -1,7 +1,6 @@
 package io.raceproof.replay.proof;
 
 import io.raceproof.invariant.InvariantEvaluator;
-import io.raceproof.oracle.Judgment;
 import io.raceproof.oracle.comparison.SerialHarm;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.finding.Proof;
@@ -20,7 +19,6 @@ import io.raceproof.stores.api.StoreDrivers;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -69,15 +67,18 @@ final class Exploration {
 
   /** Throws {@link StateLeakException} if warm processes turn out to remember earlier runs. */
   Verdict explore() throws IOException {
-    if (!options.recordedBuild()) {
-      // The proof's references may have needed them.
-      judge.runOrderDependentHandlersLive();
-    }
     if (options.variant == null) {
       prepareProcesses();
     }
     Verdict verdict = judge.completeVerdict(searchSchedules());
-    return verdict.dismissesWitness() ? findSerialHarm().orElse(verdict) : verdict;
+    return verdict.dismissesWitness()
+        ? findSerialHarm().or(this::findOmittedCallerDoubt).orElse(verdict)
+        : verdict;
+  }
+
+  private Optional<Verdict> findOmittedCallerDoubt() {
+    return Optional.ofNullable(options.goal.rerunProof)
+        .flatMap(proof -> new InnerEntries(plan, proof).findDoubt(runner.getHistory()));
   }
 
   private Optional<Verdict> findSerialHarm() {
@@ -98,9 +99,9 @@ final class Exploration {
                     "restore the check that the change removed or, if that outcome is now intended, delete the report"));
   }
 
-  /** Returns the schedule of the proof that {@link #explore} found. */
-  @Nullable Schedule getHarmfulSchedule() {
-    return judge.getReproducedSchedule();
+  /** Returns the harmful run of the proof that {@link #explore} found. */
+  TrialJudge.@Nullable JudgedRun getHarmfulRun() {
+    return judge.getReproducedRun();
   }
 
   RunHistory getHistory() {
@@ -140,8 +141,6 @@ final class Exploration {
     ScheduleSearch search = startSearch(orders);
     if (options.variant != null) {
       search.addFirstSchedule(options.variant.schedule);
-    } else if (options.reportSearch != null) {
-      search.startWithProduction();
     }
     int runCount = 0;
     for (Optional<Schedule> next = search.takeSchedule();
@@ -166,7 +165,7 @@ final class Exploration {
       runContendedSchedules();
     }
     // A variant counts only with a proof, so nothing rests on its clearance.
-    return options.variant == null && options.reportSearch == null
+    return options.variant == null
         ? clearance.decideVerdict(runCount)
         : clearance.findDoubt().orElse(NO_HARM);
   }
@@ -390,25 +389,16 @@ final class Exploration {
   record Variant(Schedule schedule, List<String> unrepairedKeys, int maxProcessCount) {}
 
   /**
-   * A search whose verdict counts only if it is a report, since a wider search follows otherwise.
-   *
-   * @param anomalyListener receives each anomaly on the contested key before it is reproduced
-   */
-  record ReportSearch(Consumer<Judgment.Anomalous> anomalyListener) {}
-
-  /**
    * How to explore.
    *
    * @param variant null unless the plan is a variant of a proven one
-   * @param reportSearch null unless only a report counts
    */
   record Options(
       ReaderSource readers,
       Goal goal,
       ProvenCauses provenCauses,
       ProcessReuse reuse,
-      @Nullable Variant variant,
-      @Nullable ReportSearch reportSearch) {
+      @Nullable Variant variant) {
     boolean recordedBuild() {
       return goal.rerunProof == null;
     }
@@ -424,8 +414,7 @@ final class Exploration {
           new Goal(goal.rerunProof, /* explainsAnomaly= */ false, limit),
           provenCauses,
           reuse,
-          variant,
-          reportSearch);
+          variant);
     }
 
     Options withOutsideOrder(OutsideOrder order) {
@@ -434,12 +423,11 @@ final class Exploration {
           new Goal(goal.rerunProof, /* explainsAnomaly= */ false, goal.limit, order),
           provenCauses,
           reuse,
-          variant,
-          reportSearch);
+          variant);
     }
 
     Options withoutReuse() {
-      return new Options(readers, goal, provenCauses, ProcessReuse.NONE, variant, reportSearch);
+      return new Options(readers, goal, provenCauses, ProcessReuse.NONE, variant);
     }
   }
 }

@@ -31,10 +31,7 @@ record PlanExplorer(Testbed testbed, StoreSet stores, Consumer<ReproducedRace> r
           "The variant needs more than " + variant.maxProcessCount() + " processes", "");
     }
     try {
-      RunContext context = RunContext.start(testbed, stores, plan, options.recordedBuild());
-      if (options.recordedBuild()) {
-        context.checkBuilds();
-      }
+      RunContext context = startPlan(plan, options.recordedBuild());
       CheckedCounter.Limit limit = options.goal().limit();
       RunContext start = startFromLimit(context, limit);
       OutsideOrder order = options.goal().outsideOrder();
@@ -45,12 +42,9 @@ record PlanExplorer(Testbed testbed, StoreSet stores, Consumer<ReproducedRace> r
       Exploration exploration = new Exploration(start, options);
       Verdict verdict = exploration.explore();
       if (verdict instanceof Verdict.Reproduced && order == null && options.variant() == null) {
+        TrialJudge.JudgedRun harmful = Objects.requireNonNull(exploration.getHarmfulRun());
         raceListener.accept(
-            new ReproducedRace(
-                plan,
-                options.reuse(),
-                Objects.requireNonNull(exploration.getHarmfulSchedule()),
-                limit));
+            new ReproducedRace(plan, options.reuse(), harmful.schedule(), harmful.result(), limit));
       }
       return verdict.dismissesWitness()
               && options.isFirstSearch()
@@ -90,8 +84,16 @@ record PlanExplorer(Testbed testbed, StoreSet stores, Consumer<ReproducedRace> r
     }
   }
 
-  private static RunContext startFromLimit(
-      RunContext context, CheckedCounter.@Nullable Limit limit) {
+  /** With {@code recordedBuild}, it throws unless the processes run production's builds. */
+  RunContext startPlan(ReplayPlan plan, boolean recordedBuild) throws IOException {
+    RunContext context = RunContext.start(testbed, stores, plan, recordedBuild);
+    if (recordedBuild) {
+      context.checkBuilds();
+    }
+    return context;
+  }
+
+  static RunContext startFromLimit(RunContext context, CheckedCounter.@Nullable Limit limit) {
     return limit == null
         ? context
         : CheckedCounter.find(context.plan())

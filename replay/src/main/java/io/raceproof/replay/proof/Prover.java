@@ -1,7 +1,6 @@
 package io.raceproof.replay.proof;
 
 import io.raceproof.invariant.InvariantEvaluator;
-import io.raceproof.oracle.Judgment;
 import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.finding.Bundle;
 import io.raceproof.protocol.finding.Certificate;
@@ -24,9 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +66,9 @@ public final class Prover {
 
   private @Nullable ReproducedRace lastRace;
 
+  /** As in {@link VariantRunner}. */
+  private @Nullable ReproducedRace wholeRace;
+
   /** Derives the last explored plan for a variant of its candidate. */
   private Function<Planner, ReplayPlan> lastPlanSelector = Prover::selectPair;
 
@@ -92,6 +92,7 @@ public final class Prover {
     Function<Planner, ReplayPlan> selector = lastPlanSelector;
     return new VariantRunner(
         Objects.requireNonNull(lastRace),
+        wholeRace,
         provenCauses,
         variant -> selector.apply(new Planner(variant, declarations, testbed::canStartService)),
         explorer);
@@ -105,36 +106,21 @@ public final class Prover {
   }
 
   /**
-   * Searches only where a race that production showed is proven first: the pair, in production's
-   * outside order. No other verdict than a report means anything.
-   *
-   * @param anomalyListener receives each anomaly on the contested key before it is reproduced, and
-   *     may end the search by throwing
+   * Returns why {@code proof}, which {@link #proveCandidate} has just returned, must not make a new
+   * report. See {@link ReportValidation}.
    */
-  public Verdict searchReport(Candidate candidate, Consumer<Judgment.Anomalous> anomalyListener) {
-    try {
-      ReplayPlan pair = selectPair(new Planner(candidate, declarations, testbed::canStartService));
-      if (rulesOutHarm(pair, new OutsideOrder(pair)) || doActorsCommute(pair)) {
-        return ORDERED;
-      }
-      boolean whole = pair.liveSet().getScope() == Scope.WHOLE;
-      UnaryOperator<ReplayPlan> slicer =
-          plan -> whole ? plan : plan.withScope(Scope.RECORDED_ORDER);
-      lastPlanSelector = planner -> slicer.apply(selectPair(planner));
-      ReplayPlan slice = slicer.apply(pair);
-      testbed.preferFreshProcesses(slice.liveSet().getOrigins());
-      return explorer.explorePlan(
-          slice,
-          new Exploration.Options(
-              readers,
-              new Exploration.Goal(null, /* explainsAnomaly= */ true, null),
-              provenCauses,
-              ProcessReuse.WARM,
-              /* variant= */ null,
-              new Exploration.ReportSearch(anomalyListener)));
-    } catch (SandboxException e) {
-      return e.toVerdict();
+  public Optional<String> findVeto(Proof proof) {
+    if (!SuspectJudge.isReport(proof) || provenCauses.isReported(proof)) {
+      return Optional.empty();
     }
+    ReproducedRace race = Objects.requireNonNull(lastRace);
+    ReportValidation.Result result =
+        new ReportValidation(explorer, readers, race, proof).validateRace();
+    if (result instanceof ReportValidation.Passed passed) {
+      wholeRace = passed.race().equals(race) ? null : passed.race();
+      return Optional.empty();
+    }
+    return Optional.of(((ReportValidation.Veto) result).reason());
   }
 
   /** Searches the bundle's requests for harm again, on whichever build the catalog has. */
@@ -300,8 +286,7 @@ public final class Prover {
             new Exploration.Goal(rerunProof, anomalous && pair, findProvenLimit(plan, rerunProof)),
             provenCauses,
             ProcessReuse.WARM,
-            /* variant= */ null,
-            /* reportSearch= */ null);
+            /* variant= */ null);
     Verdict verdict = ORDERED;
     ReplayPlan explored = plan;
     if (!pair || !rulesOutHarm(plan, new OutsideOrder(plan))) {

@@ -61,13 +61,16 @@ final class Reproduction {
     Proof repeated = buildProof(judge, first, diagnosis, runner.executeWithStates(schedule));
     if (!condition.test(repeated)
         || options.variant() != null
-        || (options.reportSearch() != null && !SuspectJudge.isReport(repeated))
         || options.provenCauses().isReported(repeated)) {
       return Optional.of(repeated).filter(condition);
     }
     boolean needsRestart = needsRestart(judge, first);
     if (needsRestart && options.reuse() == ProcessReuse.WARM) {
       context.testbed().prepareFreshProcesses();
+    }
+    if (options.recordedBuild() && SuspectJudge.isReport(repeated)) {
+      // The validation of the report needs these next.
+      context.testbed().prepareProcesses(context.plan().withAllServices().liveSet().getOrigins());
     }
     references.checkAllRepeatable();
     if (options.recordedBuild()) {

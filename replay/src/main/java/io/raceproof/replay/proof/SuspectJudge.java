@@ -2,7 +2,6 @@ package io.raceproof.replay.proof;
 
 import io.raceproof.checker.ProofChecker;
 import io.raceproof.oracle.Judgment;
-import io.raceproof.protocol.finding.Assessment;
 import io.raceproof.protocol.finding.Decision;
 import io.raceproof.protocol.finding.FindingState;
 import io.raceproof.protocol.finding.Proof;
@@ -60,7 +59,7 @@ final class SuspectJudge {
   /** The first reproduced race whose proof the checker dropped or production did not witness. */
   private @Nullable Proof fallback;
 
-  private @Nullable Schedule reproducedSchedule;
+  private TrialJudge.@Nullable JudgedRun reproducedRun;
 
   SuspectJudge(
       RunContext context,
@@ -82,9 +81,9 @@ final class SuspectJudge {
     reproduction.runProductionOrder();
   }
 
-  /** Returns the schedule of the race in {@link #completeVerdict}. */
-  @Nullable Schedule getReproducedSchedule() {
-    return reproducedSchedule;
+  /** Returns the first harmful run of the race in {@link #completeVerdict}. */
+  TrialJudge.@Nullable JudgedRun getReproducedRun() {
+    return reproducedRun;
   }
 
   /** Whether a proof holds, and only a witnessed one could improve on it. */
@@ -146,7 +145,7 @@ final class SuspectJudge {
       try {
         Optional<Proof> proof = reproduceRace(anomaly, first -> true);
         if (proof.isPresent()) {
-          reproducedSchedule = anomaly.schedule();
+          reproducedRun = anomaly;
           return proof.map(Verdict.Reproduced::new);
         }
       } catch (SandboxException e) {
@@ -188,10 +187,6 @@ final class SuspectJudge {
       runSurplusCalleesLive(suspect);
       clearance.addDoubt(new Verdict.Inconclusive(undecided.reason(), undecided.remedy()));
     } else if (judgment instanceof Judgment.Anomalous anomaly) {
-      Exploration.ReportSearch reportSearch = options.reportSearch();
-      if (reportSearch != null && !belongsToAnotherSignature(anomaly)) {
-        reportSearch.anomalyListener().accept(anomaly);
-      }
       if (!anomaly.isProven()) {
         runSurplusCalleesLive(suspect);
       }
@@ -248,7 +243,7 @@ final class SuspectJudge {
       Optional<Proof> proof = reproduceRace(run, first -> fallback == null || isReport(first));
       boolean finished = proof.filter(found -> repeats || isReport(found)).isPresent();
       if (finished || (proof.isPresent() && fallback == null)) {
-        reproducedSchedule = run.schedule();
+        reproducedRun = run;
         fallback = proof.get();
       }
       return proof.filter(unused -> finished);
@@ -267,39 +262,11 @@ final class SuspectJudge {
   private Optional<Proof> reproduceRace(TrialJudge.JudgedRun run, Predicate<Proof> condition)
       throws IOException {
     SliceEscapedException.requireProvingScope(plan);
-    if (run.getAnomaly().isProven()) {
-      runOrderDependentHandlersLive();
-    }
     Timeline.logStage(Timeline.Stage.PROVING);
     TrialJudge judge = obtainTrial();
     return reproduction
         .reproduceHarm(judge, judge.completeJudgment(run), condition)
-        .flatMap(this::checkProof)
-        .map(this::markOrderDependentStub);
-  }
-
-  /** Throws {@link LiveSetGrewException} if a stub's reply may be wrong in a serial order. */
-  void runOrderDependentHandlersLive() {
-    if (plan.liveSet().addOrderDependentHandlers()) {
-      throw new LiveSetGrewException("a handler whose reply may depend on the order");
-    }
-  }
-
-  /** Such a stub remains if the catalog lacks its service. */
-  private Proof markOrderDependentStub(Proof proof) {
-    Assessment assessment = proof.assessment();
-    return assessment == null || assessment.proofs().isEmpty() || !assessment.isWitnessed()
-        ? proof
-        : plan.liveSet().listOrderDependentCommands().stream()
-            .filter(command -> !plan.liveSet().contains(command))
-            .findFirst()
-            .map(
-                command ->
-                    proof.withAssessment(
-                        assessment.markUnwitnessed(
-                            command.origin().service()
-                                + " did not run, and may answer otherwise when the requests do not overlap; add it and its callers to services")))
-            .orElse(proof);
+        .flatMap(this::checkProof);
   }
 
   /**

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Repeats one reproduced race on variants: copies of its candidate with other data. It uses only
@@ -22,16 +23,22 @@ public final class VariantRunner {
   private static final int MAX_ADDED_PROCESS_COUNT = 2;
 
   private final ReproducedRace race;
+
+  /** The same race with more services live, if its validation had to add any. */
+  private final @Nullable ReproducedRace wholeRace;
+
   private final ProvenCauses provenCauses;
   private final Function<Candidate, ReplayPlan> planner;
   private final PlanExplorer explorer;
 
   VariantRunner(
       ReproducedRace race,
+      @Nullable ReproducedRace wholeRace,
       ProvenCauses provenCauses,
       Function<Candidate, ReplayPlan> planner,
       PlanExplorer explorer) {
     this.race = race;
+    this.wholeRace = wholeRace;
     this.provenCauses = provenCauses;
     this.planner = planner;
     this.explorer = explorer;
@@ -60,6 +67,26 @@ public final class VariantRunner {
     }
   }
 
+  /**
+   * Whether {@code variant} keeps the race's path in the services that only its validation ran. A
+   * rerun has them live, and they may need words that their stubs do not.
+   */
+  public boolean keepsWholePath(Candidate variant) {
+    if (wholeRace == null) {
+      return true;
+    }
+    ReplayPlan plan = planVariant(variant).withConflictingServices();
+    plan.adoptGrowth(wholeRace.plan());
+    while (true) {
+      try {
+        RunResult result = explorer.repeatSchedule(plan, wholeRace, wholeRace.schedule());
+        return result.doubt() == null && RunPaths.areEqual(result.run(), wholeRace.result().run());
+      } catch (LiveSetGrewException e) {
+        // The next run has the changed live set.
+      }
+    }
+  }
+
   /** Runs the race's schedule on {@code variant} as an experiment, whose calls all get a reply. */
   public List<Event> listEvents(Candidate variant) {
     return explorer
@@ -84,8 +111,7 @@ public final class VariantRunner {
             new Exploration.Goal(null, /* explainsAnomaly= */ false, race.limit()),
             provenCauses,
             race.reuse(),
-            new Exploration.Variant(race.schedule(), unrepairedKeys, getMaxProcessCount()),
-            /* reportSearch= */ null));
+            new Exploration.Variant(race.schedule(), unrepairedKeys, getMaxProcessCount())));
   }
 
   /** A token that no stub accepts would otherwise start the rest of a deep checkout. */

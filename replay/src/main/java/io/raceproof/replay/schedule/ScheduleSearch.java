@@ -125,11 +125,6 @@ public final class ScheduleSearch {
     return pendingProduction == null;
   }
 
-  /** Makes production's own order precede all others. */
-  public void startWithProduction() {
-    startsWithProduction = true;
-  }
-
   /** Makes the serial {@code order} a suspect schedule, which keeps the outside order. */
   public void addSerialSuspect(List<Integer> order) {
     initialSchedules.add(new Schedule(Schedule.Mode.SUSPECT, List.of(), order));

@@ -63,14 +63,6 @@ record CallerCut(ReplayPlan plan, List<List<Event>> paths) {
     return SubtreePlanner.listOmittedEvents(plan, actor, getEntry(actor));
   }
 
-  List<Event> listKeptEvents(int actor) {
-    Set<EventId> omittedIds =
-        listOmittedEvents(actor).stream().map(Event::getId).collect(Collectors.toSet());
-    return plan.eventsByActor().get(actor).stream()
-        .filter(event -> !omittedIds.contains(event.getId()))
-        .toList();
-  }
-
   Candidate applyTo(Candidate candidate) {
     Witness witness = candidate.witness();
     return new Candidate(

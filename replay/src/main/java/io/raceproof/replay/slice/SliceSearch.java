@@ -28,7 +28,7 @@ public final class SliceSearch {
     /** Production showed no anomaly. */
     NONE,
     ANOMALY,
-    /** A bundle runs again. Its callers run too, because the fix may be theirs. */
+    /** A bundle runs again. All of its services run, because any may have changed. */
     RERUN
   }
 
@@ -44,17 +44,42 @@ public final class SliceSearch {
   }
 
   public Result findVerdict(Expectation expectation) {
+    if (expectation == Expectation.RERUN) {
+      return exploreAllServices();
+    }
     if (plan.liveSet().getScope() == Scope.WHOLE) {
       return explorePlan(plan);
     }
     Optional<Result> recorded =
-        expectation == Expectation.RERUN || (expectation == Expectation.ANOMALY && isLikelyHarm())
+        expectation == Expectation.ANOMALY && isLikelyHarm()
             ? Optional.of(exploreScope(Scope.RECORDED_ORDER))
             : Optional.empty();
     return recorded
         .filter(result -> isReproduced(result) || needsLookup(result))
-        .or(() -> expectation == Expectation.RERUN ? Optional.empty() : clearSubtrees())
+        .or(this::clearSubtrees)
         .orElseGet(() -> exploreOrders(recorded));
+  }
+
+  /** Without a service that fails in the sandbox, the race can only be reproduced. */
+  private Result exploreAllServices() {
+    ReplayPlan whole = plan.withAllServices();
+    Result result = explorePlan(whole);
+    if (result.verdict.dismissesWitness()) {
+      return whole.liveSet().listStubbedConflicts().stream()
+          .findFirst()
+          .map(command -> new Result(createStubDoubt(command.origin().service()), whole))
+          .orElse(result);
+    }
+    ReplayPlan conflicting = plan.withConflictingServices();
+    return isReproduced(result) || !whole.liveSet().exceeds(conflicting.liveSet())
+        ? result
+        : Optional.of(explorePlan(conflicting)).filter(SliceSearch::isReproduced).orElse(result);
+  }
+
+  private static Verdict createStubDoubt(String service) {
+    return new Verdict.Inconclusive(
+        service + " did not run, and uses a key that the other request writes",
+        "add it and its callers to services");
   }
 
   /** An actor that production refused makes the references run every service that it skipped. */

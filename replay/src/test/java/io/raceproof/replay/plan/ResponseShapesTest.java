@@ -48,15 +48,13 @@ class ResponseShapesTest {
       delimiter = '|',
       value = {
         "{'gift':false,'express':true} | {'ok':true}                    | {'ok':false}",
-        "{'quantity':1,'zone':2}       | {'rank':1}                     | {'rank':2}",
         "{'from':'open','to':'closed'} | {'state':'open'}               | {'state':'closed'}",
         "{}                            | {'code':'A0000'}               | {'code':'B1001'}",
-        "{}                            | {'code':'result 1000'}         | {'code':'result 4001'}",
         "{'id':'e7100'}                | {'text':'Item e7100 is yours'} | {'text':'Item e7100 is sold'}"
       })
   void differenceThatIsNoEchoIsAnotherDecision(String request, String first, String second) {
-    assertThat(ResponseShapes.describeDecision(createExchange(request, first), List.of()))
-        .isNotEqualTo(ResponseShapes.describeDecision(createExchange(request, second), List.of()));
+    assertThat(ResponseShapes.describeShape(createExchange(request, first)))
+        .isNotEqualTo(ResponseShapes.describeShape(createExchange(request, second)));
   }
 
   @Test
@@ -70,8 +68,6 @@ class ResponseShapesTest {
             "{'order':'k2205','user':'bob'}",
             "{'text':'Sent k2205.','user':'bob','at':'2027-01-10T08:00:02Z','id':'10de-a4c1'}");
 
-    assertThat(ResponseShapes.describeDecision(first, List.of()))
-        .isEqualTo(ResponseShapes.describeDecision(second, List.of()));
     assertThat(ResponseShapes.describeShape(first)).isEqualTo(ResponseShapes.describeShape(second));
   }
 

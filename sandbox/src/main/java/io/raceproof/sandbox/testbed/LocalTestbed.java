@@ -251,21 +251,6 @@ public final class LocalTestbed implements Testbed {
   }
 
   @Override
-  public void startProcessesIfIdle(Set<Origin> laterOrigins) {
-    if (MachineLoad.countIdleCores() < laterOrigins.size()
-        || !laterOrigins.stream().map(Origin::service).allMatch(this::canStartService)) {
-      return;
-    }
-    try {
-      preferFreshProcesses(laterOrigins);
-      startProcesses(laterOrigins);
-    } catch (SandboxException e) {
-      // The start that needs the process repeats the attempt, and reports its failure.
-      SandboxLog.printLine("host", e);
-    }
-  }
-
-  @Override
   public void restartProcesses() {
     restartProcesses(0);
   }

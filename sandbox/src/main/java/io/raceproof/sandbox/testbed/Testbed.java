@@ -58,12 +58,6 @@ public interface Testbed {
    */
   void preferFreshProcesses(Set<Origin> origins);
 
-  /**
-   * Gives {@code origins} processes for a later {@link #startProcesses}, if cores are idle, so that
-   * two rounds of starts take the time of one. It ignores a start that fails.
-   */
-  void startProcessesIfIdle(Set<Origin> origins);
-
   /** Replaces the assigned processes with ones that have served no request. */
   void restartProcesses();
 

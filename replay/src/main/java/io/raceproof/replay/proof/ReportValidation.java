@@ -1,0 +1,206 @@
+package io.raceproof.replay.proof;
+
+import io.raceproof.oracle.Judgment;
+import io.raceproof.protocol.event.KeyPattern;
+import io.raceproof.protocol.finding.Certificate;
+import io.raceproof.protocol.finding.Diagnosis;
+import io.raceproof.protocol.finding.Proof;
+import io.raceproof.protocol.finding.SandboxException;
+import io.raceproof.protocol.run.Run;
+import io.raceproof.protocol.run.RunStep;
+import io.raceproof.protocol.witness.ReaderSource;
+import io.raceproof.replay.plan.ReplayPlan;
+import io.raceproof.replay.schedule.LiveSetGrewException;
+import io.raceproof.replay.schedule.OperationOrder;
+import io.raceproof.replay.schedule.RunContext;
+import io.raceproof.replay.schedule.RunResult;
+import io.raceproof.replay.schedule.Schedule;
+import io.raceproof.replay.stub.DivergentReplies;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tests a proof that would make a new report. Its stubs repeat the replies of production's order,
+ * and may be wrong in a serial one. So the references and the harmful schedule run again with every
+ * catalog service of the actors live, and the oracle must find the same proof in those runs. The
+ * validation can only veto.
+ *
+ * @param race how {@code proof} was reproduced
+ */
+record ReportValidation(
+    PlanExplorer explorer, ReaderSource readers, ReproducedRace race, Proof proof) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReportValidation.class);
+
+  /** An operation that only the interleaving causes shifts the segments of the next attempt. */
+  private static final int MAX_ALIGNMENT_RUN_COUNT = 3;
+
+  sealed interface Result {}
+
+  /** {@code race} has the widest plan that ran. */
+  record Passed(ReproducedRace race) implements Result {}
+
+  record Veto(String reason) implements Result {}
+
+  Result validateRace() {
+    long startNanos = System.nanoTime();
+    ReplayPlan whole = race.plan().withAllServices();
+    Result result = findUnrunnableService(whole).orElseGet(() -> validateRunnableServices(whole));
+    LOGGER.debug(
+        "validation of {} with {} processes in {} ms: {}",
+        whole.contested().key(),
+        whole.liveSet().getOrigins().size(),
+        Duration.ofNanos(System.nanoTime() - startNanos).toMillis(),
+        result instanceof Veto veto ? veto.reason() : "passed");
+    return result;
+  }
+
+  private static Optional<Result> findUnrunnableService(ReplayPlan whole) {
+    return whole.liveSet().listStubbedConflicts().stream()
+        .findFirst()
+        .map(
+            command ->
+                new Veto(
+                    command.origin().service()
+                        + " did not run, and may answer otherwise when the requests do not overlap; add it and its callers to services"));
+  }
+
+  /** A service that fails in the sandbox may stay a stub if it conflicts with no actor. */
+  private Result validateRunnableServices(ReplayPlan whole) {
+    try {
+      return validatePlan(whole, race.reuse());
+    } catch (SandboxException failure) {
+      ReplayPlan conflicting = race.plan().withConflictingServices();
+      try {
+        return whole.liveSet().exceeds(conflicting.liveSet())
+            ? validatePlan(conflicting, race.reuse())
+            : createVeto(failure);
+      } catch (SandboxException repeatedFailure) {
+        return createVeto(repeatedFailure);
+      }
+    }
+  }
+
+  private static Veto createVeto(SandboxException failure) {
+    return new Veto(
+        "the requests could not run with all of their services. "
+            + failure.toVerdict().describeReason());
+  }
+
+  private Result validatePlan(ReplayPlan plan, ProcessReuse reuse) {
+    if (!plan.liveSet().exceeds(race.plan().liveSet())) {
+      return checkStubs(race);
+    }
+    try {
+      return judgeRuns(
+          PlanExplorer.startFromLimit(
+              explorer.startPlan(plan, /* recordedBuild= */ true), race.limit()),
+          reuse);
+    } catch (LiveSetGrewException e) {
+      return validatePlan(plan, reuse);
+    } catch (StateLeakException e) {
+      return validatePlan(plan, ProcessReuse.NONE);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private Result judgeRuns(RunContext context, ProcessReuse reuse) throws IOException {
+    Runner runner = new Runner(context, reuse);
+    ReferenceRuns references = new ReferenceRuns(runner);
+    Certificate certificate = Objects.requireNonNull(proof.certificate());
+    List<List<Integer>> orders = certificate.references().stream().map(Run::actorOrder).toList();
+    for (List<Integer> order : orders) {
+      requireNoDoubt(references.addRun(order, orders));
+    }
+    ReproducedRace whole = repeatRace(context.plan(), runner, references, reuse);
+    // An added service may decide by its memory of the first run.
+    references.checkAllRepeatable();
+    requireNoDoubt(whole.result());
+    Judgment judgment =
+        new TrialJudge(context, references, createOptions(whole))
+            .judgeRun(whole.schedule(), whole.result())
+            .judgment();
+    return whole.result().feasible() && repeatsProof(judgment)
+        ? checkStubs(whole)
+        : new Veto("with all services of the requests running, " + describeJudgment(judgment));
+  }
+
+  private static void requireNoDoubt(RunResult result) {
+    if (result.doubt() != null) {
+      throw new SandboxException(result.doubt());
+    }
+  }
+
+  /** Runs the operations of {@code plan} in the order that they had in the race. */
+  private ReproducedRace repeatRace(
+      ReplayPlan plan, Runner runner, ReferenceRuns references, ProcessReuse reuse)
+      throws IOException {
+    List<RunStep> serial =
+        references.listOrders().stream()
+            .filter(order -> order.size() == 1)
+            .flatMap(order -> references.getResult(order).operations().stream())
+            .toList();
+    Schedule schedule = OperationOrder.transferOrder(race.result(), serial);
+    for (int runCount = 1; ; runCount++) {
+      RunResult result = runner.execute(schedule);
+      Schedule aligned = OperationOrder.transferOrder(race.result(), result.operations());
+      if (aligned.equals(schedule) || runCount == MAX_ALIGNMENT_RUN_COUNT) {
+        return new ReproducedRace(plan, reuse, schedule, result, race.limit());
+      }
+      schedule = aligned;
+    }
+  }
+
+  /** The proof's probes have run the whole readers, so no repair is searched again. */
+  private Exploration.Options createOptions(ReproducedRace whole) {
+    return new Exploration.Options(
+        readers,
+        new Exploration.Goal(null, /* explainsAnomaly= */ false, race.limit()),
+        ProvenCauses.NONE,
+        whole.reuse(),
+        new Exploration.Variant(
+            whole.schedule(), proof.diagnosis().resources(), Integer.MAX_VALUE));
+  }
+
+  private boolean repeatsProof(Judgment judgment) {
+    return judgment instanceof Judgment.Anomalous anomaly
+        && !Collections.disjoint(
+            anomaly.assessment().proofs(), Objects.requireNonNull(proof.assessment()).proofs())
+        && !Collections.disjoint(
+            listPatterns(anomaly.diagnosis()), listPatterns(proof.diagnosis()));
+  }
+
+  private static List<String> listPatterns(Diagnosis diagnosis) {
+    return diagnosis.resources().stream().map(KeyPattern::inferPattern).toList();
+  }
+
+  private static String describeJudgment(Judgment judgment) {
+    if (judgment instanceof Judgment.Anomalous anomaly) {
+      return "the proof does not hold for the outcome: " + anomaly.diagnosis().summary();
+    }
+    if (judgment instanceof Judgment.Undecided undecided) {
+      return "the outcome is undecided: " + undecided.reason();
+    }
+    return judgment instanceof Judgment.Benign benign
+        ? "the outcome is benign: " + benign.reason()
+        : "the schedule ends like a serial order";
+  }
+
+  private static Result checkStubs(ReproducedRace race) {
+    return new DivergentReplies(race.plan(), race.result())
+        .findRoute()
+        .<Result>map(
+            route ->
+                new Veto(
+                    route
+                        + " gave the requests different replies, which may depend on their order; add its service to services or, if the call changes nothing, declare it a query under dependencies"))
+        .orElseGet(() -> new Passed(race));
+  }
+}
