@@ -22,6 +22,9 @@ import redis.clients.jedis.params.SetParams;
 public record HopShop(RedisClient redis, HttpClient client, int hopPort) {
   private static final String SOLD = "sold";
   private static final String REFUSED = "refused";
+  private static final String REGISTERED = "registered";
+  private static final String REPLAYED = "replayed";
+  private static final String REPLAY_HEADER = "Idempotent-Replayed";
   private static final int WORK_MILLIS = 300;
 
   public static void main(String[] arguments) throws IOException {
@@ -46,6 +49,10 @@ public record HopShop(RedisClient redis, HttpClient client, int hopPort) {
       String key = path[0] + ":" + path[path.length - 1];
       String result =
           path.length == 2 ? handleCheckout(path[0], key) : handleStep(path[1], key, body);
+      if (result.equals(REPLAYED)) {
+        exchange.getResponseHeaders().set(REPLAY_HEADER, "true");
+        result = REGISTERED;
+      }
       exchange.sendResponseHeaders(result.equals(REFUSED) ? 409 : 200, result.length());
       exchange.getResponseBody().write(result.getBytes(StandardCharsets.UTF_8));
     } catch (InterruptedException e) {
@@ -59,6 +66,10 @@ public record HopShop(RedisClient redis, HttpClient client, int hopPort) {
       case "front" -> callHop("forward", "buy", key, "");
       case "front-fixed" -> callHop("lock", "buy", key, "");
       case "wrapped" -> callHop("wrap", "buy", key, "").contains(SOLD) ? SOLD : REFUSED;
+      case "claimed" -> claimUnit("wrap", key);
+      case "claimed-opaque" -> claimUnit("annotate", key);
+      case "marked" -> shipUnlessReplayed(key);
+      case "charged" -> chargeOnce(key);
       case "fan-out" -> callHop("parallel", "buy", key, "");
       case "fan-out-fixed" -> callHop("sequence", "buy", key, "");
       case "between" -> sellStock(key, callHop("forward", "level", key, ""));
@@ -77,6 +88,8 @@ public record HopShop(RedisClient redis, HttpClient client, int hopPort) {
       case "set" -> redis.set(key, body);
       case "quote" -> "12.50";
       case "buy" -> buyUnit(key);
+      case "reserve" -> reserveUnit(key);
+      case "register" -> registerOrder(key);
       case "authorize" -> authorizeOrder(key);
       default -> throw new IllegalArgumentException(step);
     };
@@ -89,6 +102,50 @@ public record HopShop(RedisClient redis, HttpClient client, int hopPort) {
     }
     Thread.sleep(WORK_MILLIS);
     redis.set(key, Integer.toString(level - 1));
+    return SOLD;
+  }
+
+  /** The stock check behind the hop is advisory, and an atomic claim admits one buyer. */
+  private String claimUnit(String mode, String key) throws IOException, InterruptedException {
+    return callHop(mode, "reserve", key, "").contains(SOLD) && redis.incr("claims:" + key) == 1
+        ? SOLD
+        : REFUSED;
+  }
+
+  /** Has lines of its own, so that its finding is not merged with that of {@link #buyUnit}. */
+  private String reserveUnit(String key) throws InterruptedException {
+    if (Integer.parseInt(redis.get(key)) < 1) {
+      return REFUSED;
+    }
+    Thread.sleep(WORK_MILLIS);
+    redis.decr(key);
+    return SOLD;
+  }
+
+  /** Only a header of the callee's response marks the duplicate. */
+  private String shipUnlessReplayed(String key) throws IOException, InterruptedException {
+    if (sendToHop("forward", "register", key, "").headers().firstValue(REPLAY_HEADER).isPresent()) {
+      return REFUSED;
+    }
+    callHop("outside", "ship", key, "");
+    return SOLD;
+  }
+
+  private String registerOrder(String key) throws InterruptedException {
+    if (redis.get(key).equals("0")) {
+      return REPLAYED;
+    }
+    Thread.sleep(WORK_MILLIS);
+    redis.set(key, "0");
+    return REGISTERED;
+  }
+
+  /** The hop may charge before it passes the request on. A duplicate gets the same answer. */
+  private String chargeOnce(String key) throws IOException, InterruptedException {
+    if (redis.get(key).equals("1")) {
+      Thread.sleep(WORK_MILLIS);
+      callHop("forward", "set", key, "0");
+    }
     return SOLD;
   }
 
@@ -162,13 +219,16 @@ public record HopShop(RedisClient redis, HttpClient client, int hopPort) {
 
   private String callHop(String mode, String step, String key, String body)
       throws IOException, InterruptedException {
+    return sendToHop(mode, step, key, body).body();
+  }
+
+  private HttpResponse<String> sendToHop(String mode, String step, String key, String body)
+      throws IOException, InterruptedException {
     String path = "/" + mode + "/" + key.replace(":", "/" + step + "/");
-    return client
-        .send(
-            HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + hopPort + path))
-                .POST(HttpRequest.BodyPublishers.ofString(body))
-                .build(),
-            HttpResponse.BodyHandlers.ofString())
-        .body();
+    return client.send(
+        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + hopPort + path))
+            .POST(HttpRequest.BodyPublishers.ofString(body))
+            .build(),
+        HttpResponse.BodyHandlers.ofString());
   }
 }

@@ -20,7 +20,8 @@ import redis.clients.jedis.params.SetParams;
 /**
  * One of six services, which serve {@code /SCENARIO/STEP/ID} with an amount as the body. Each step
  * appends to a trimmed log, so every service shares a key. The arguments are the first service's
- * port, this service's index and Redis's port. With {@code BROKEN} set, it answers 500.
+ * port, this service's index and Redis's port. With {@code BROKEN} set, it answers 500. {@code FIX}
+ * selects a change to the scenarios {@code lost} and {@code chain-lost}.
  */
 public record CheckoutShop(RedisClient redis, HttpClient client, int firstPort, int index) {
   public static final List<String> SERVICES =
@@ -36,6 +37,10 @@ public record CheckoutShop(RedisClient redis, HttpClient client, int firstPort, 
   private static final String REFUSED = "refused";
   private static final String QUEUE = "log:screened";
   private static final String SOLD_OUT = "sold out";
+  private static final String LIMITED = "limited";
+  private static final String FIX = System.getenv().getOrDefault("FIX", "");
+  private static final String COMPARE_AND_SET =
+      "if redis.call('get', KEYS[1]) == ARGV[1] then redis.call('set', KEYS[1], ARGV[2]) return 1 end return 0";
   private static final int WORK_MILLIS = 300;
   private static final Semaphore TURN = new Semaphore(1);
 
@@ -92,7 +97,11 @@ public record CheckoutShop(RedisClient redis, HttpClient client, int firstPort, 
       redis.rpush("log:" + SERVICES.get(index), path[1]);
       redis.ltrim("log:" + SERVICES.get(index), -100, -1);
       String result = handleStep(path[1], new Order(path[0], path[2], Integer.parseInt(body)));
-      exchange.sendResponseHeaders(result.equals(REFUSED) ? 409 : 200, result.length());
+      if (result.equals(LIMITED)) {
+        exchange.getResponseHeaders().set("Retry-After", "3600");
+      }
+      exchange.sendResponseHeaders(
+          result.equals(REFUSED) ? 409 : result.equals(LIMITED) ? 429 : 200, result.length());
       exchange.getResponseBody().write(result.getBytes(StandardCharsets.UTF_8));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -107,6 +116,7 @@ public record CheckoutShop(RedisClient redis, HttpClient client, int firstPort, 
       case "price" -> readPriceThroughCache(order);
       case "screen" -> screenOrder(order);
       case "debit" -> debitWallet(order);
+      case "validate" -> validateBalance(order);
       case "withdraw" -> withdrawAmount(order);
       case "take" -> takeUnit(order);
       case "reserve" -> reserveUnit(order);
@@ -135,6 +145,11 @@ public record CheckoutShop(RedisClient redis, HttpClient client, int firstPort, 
           callService("wallet", "take", order).equals(REFUSED)
               ? REFUSED
               : callService("turns", "rank", order);
+      case "stored" -> storeRank(order);
+      case "lost" ->
+          callService("fraud", "validate", order).equals(REFUSED)
+              ? REFUSED
+              : callService("wallet", "debit", order);
       case "guarded" ->
           callService("turns", "admit", order).equals(DONE)
               ? callService("wallet", "debit", order)
@@ -154,7 +169,27 @@ public record CheckoutShop(RedisClient redis, HttpClient client, int firstPort, 
       redis.decrBy(order.getKey(""), order.amount);
       return DONE;
     }
-    return result;
+    return switch (order.scenario) {
+      case "chain-lost" -> DONE;
+      case "chain-limited" -> result.equals(REFUSED) ? LIMITED : result;
+      default -> result;
+    };
+  }
+
+  /** The stock check is advisory, and both clients get one reply. */
+  private String storeRank(Order order) throws IOException, InterruptedException {
+    if (callService("wallet", "take", order).equals(REFUSED)) {
+      return REFUSED;
+    }
+    String status = callService("turns", "rank", order).equals(DONE) ? "confirmed" : "rejected";
+    redis.set(order.getKey("-status-" + order.amount), status);
+    return DONE;
+  }
+
+  private String validateBalance(Order order) {
+    return FIX.equals("moved-check") && Integer.parseInt(redis.get(order.getKey(""))) < order.amount
+        ? REFUSED
+        : DONE;
   }
 
   private String readPriceThroughCache(Order order) throws InterruptedException {
@@ -176,6 +211,10 @@ public record CheckoutShop(RedisClient redis, HttpClient client, int firstPort, 
   }
 
   private String debitWallet(Order order) throws InterruptedException {
+    if (!FIX.isEmpty()) {
+      redis.decrBy(order.getKey(""), order.amount);
+      return DONE;
+    }
     int balance = Integer.parseInt(redis.get(order.getKey("")));
     Thread.sleep(WORK_MILLIS);
     redis.set(order.getKey(""), Integer.toString(balance - order.amount));
@@ -184,8 +223,18 @@ public record CheckoutShop(RedisClient redis, HttpClient client, int firstPort, 
 
   /** Has lines of its own, so that its report is not merged with that of {@link #debitWallet}. */
   private String withdrawAmount(Order order) throws InterruptedException {
+    if (FIX.equals("decrement")) {
+      redis.decrBy(order.getKey(""), order.amount);
+      return DONE;
+    }
     int remainder = Integer.parseInt(redis.get(order.getKey(""))) - order.amount;
     Thread.sleep(WORK_MILLIS);
+    if (FIX.equals("ignored-conflict")) {
+      List<String> values = List.of("" + (remainder + order.amount), "" + remainder);
+      return redis.eval(COMPARE_AND_SET, List.of(order.getKey("")), values).equals(1L)
+          ? DONE
+          : REFUSED;
+    }
     redis.set(order.getKey(""), Integer.toString(remainder));
     return DONE;
   }

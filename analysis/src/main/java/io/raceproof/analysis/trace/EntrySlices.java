@@ -29,23 +29,9 @@ public final class EntrySlices {
    */
   public static Optional<Candidate> sliceCandidate(Candidate candidate) {
     Witness witness = candidate.witness();
-    List<Event> accesses =
-        Stream.of(witness.first(), witness.second())
-            .flatMap(id -> candidate.findEvent(id).stream())
-            .toList();
-    List<Event> events =
-        candidate.traces().stream().flatMap(trace -> trace.events().stream()).toList();
-    EntryPoints entryPoints = new EntryPoints(events);
-    List<Event> roots =
-        accesses.stream()
-            .flatMap(
-                access ->
-                    events.stream()
-                        .filter(entry -> entryPoints.isEntryPoint(entry) && encloses(entry, access))
-                        .max(Comparator.comparingInt(entry -> entry.getPath().depth()))
-                        .stream())
-            .distinct()
-            .toList();
+    List<Event> accesses = listAccesses(candidate);
+    List<Event> events = listEvents(candidate);
+    List<Event> roots = listEntryPoints(candidate);
     if (accesses.size() < 2 || roots.isEmpty()) {
       return Optional.empty();
     }
@@ -79,6 +65,39 @@ public final class EntrySlices {
             candidate.missingEvidence(),
             candidate.keptOriginals(),
             candidate.omissions()));
+  }
+
+  /** Whether the witness's accesses lie behind two entry points of one call or message. */
+  public static boolean shareSender(Candidate candidate) {
+    EntryPoints entryPoints = new EntryPoints(listEvents(candidate));
+    List<Event> entries = listEntryPoints(candidate);
+    return entries.size() == 2
+        && entryPoints.findSender(entries.get(0)).equals(entryPoints.findSender(entries.get(1)));
+  }
+
+  /** Lists the innermost entry points that enclose the witness's accesses. */
+  private static List<Event> listEntryPoints(Candidate candidate) {
+    List<Event> events = listEvents(candidate);
+    EntryPoints entryPoints = new EntryPoints(events);
+    return listAccesses(candidate).stream()
+        .flatMap(
+            access ->
+                events.stream()
+                    .filter(entry -> entryPoints.isEntryPoint(entry) && encloses(entry, access))
+                    .max(Comparator.comparingInt(entry -> entry.getPath().depth()))
+                    .stream())
+        .distinct()
+        .toList();
+  }
+
+  private static List<Event> listAccesses(Candidate candidate) {
+    return Stream.of(candidate.witness().first(), candidate.witness().second())
+        .flatMap(id -> candidate.findEvent(id).stream())
+        .toList();
+  }
+
+  private static List<Event> listEvents(Candidate candidate) {
+    return candidate.traces().stream().flatMap(trace -> trace.events().stream()).toList();
   }
 
   /**

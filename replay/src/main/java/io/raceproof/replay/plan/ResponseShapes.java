@@ -40,6 +40,13 @@ public final class ResponseShapes {
     return addStatus(fields, entry);
   }
 
+  /** Returns the headers, named as in {@link #describeResponse}, without those of the transport. */
+  static Map<String, String> describeHeaders(Event entry) {
+    Map<String, String> headers = parseFieldsAndHeaders(entry);
+    headers.keySet().removeIf(name -> !name.startsWith("header.") || isTransportHeader(name));
+    return headers;
+  }
+
   public static int getStatus(Event entry) {
     return RecordedResponse.decode(entry.operation().response()).status();
   }

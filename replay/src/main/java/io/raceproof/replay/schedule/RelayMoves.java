@@ -127,13 +127,8 @@ final class RelayMoves {
         && kind == Dependency.Kind.OPAQUE) {
       addDoubt(call, "a call that this request did not make in production");
     }
-    RunStep.Execution stubbed = own ? RunStep.Execution.RECORDED : RunStep.Execution.BORROWED;
-    // A hop that only forwards has no effect beside those of its callee.
-    log.addRelease(
-        call,
-        relay.forwardsResponse() && kind != Dependency.Kind.EFFECT
-            ? RunStep.Execution.LIVE
-            : stubbed);
+    // Even a hop that passes its callee's response on may have an effect of its own.
+    log.addRelease(call, own ? RunStep.Execution.RECORDED : RunStep.Execution.BORROWED);
     testbed.holdCall(gate);
     addHop(relay, call, gate, own);
   }
@@ -168,20 +163,20 @@ final class RelayMoves {
 
   private void answerCall(Hop hop, Gate.Call gate) {
     answeredHops.add(hop);
-    Event answer = hop.relay.sender();
     Optional<Event> changed =
         hop.run
             .streamAwaitedEntries()
             .flatMap(entry -> hop.run.findChangedResult(entry).stream())
             .findFirst();
-    if (hop.relay.forwardsResponse()) {
-      answer = changed.orElse(answer);
-    } else if (changed.isPresent()) {
+    Optional<Operation> forwarded = changed.flatMap(hop.relay::forwardResponse);
+    if (changed.isPresent() && forwarded.isEmpty()) {
       addChangedResponse(hop, changed.get());
-    } else if (hop.relay.hasReplyBody() && !hop.relay.isRepeatedBy(hop.sender)) {
+    } else if (!hop.relay.forwardsResponse()
+        && hop.relay.hasReplyBody()
+        && !hop.relay.isRepeatedBy(hop.sender)) {
       addDoubt(hop.sender, "another request than the recorded one");
     }
-    CallMoves.repeatOutcome(testbed, gate, answer.operation());
+    CallMoves.repeatOutcome(testbed, gate, forwarded.orElse(hop.relay.sender().operation()));
   }
 
   private void addChangedResponse(Hop hop, Event result) {

@@ -19,13 +19,17 @@ import java.util.stream.Stream;
  * Decides a candidate whose requests may have passed through unwatched hops.
  *
  * <p>If a replay from the roots decides nothing, it replays from the entry points that enclose the
- * accesses. That can reproduce a race, but never dismiss one, and its bundle holds the slices.
+ * accesses. That can reproduce a race, but never dismiss one, and its bundle holds the slices. It
+ * makes a report only if one call caused both requests, so that the hop is their client.
  *
  * <p>If one trace may be the child of another's call, a replay would run them as independent. A
  * probable {@link LostLink} therefore leaves the candidate undecided, and a possible one withholds
  * the report. The callee of a declared dependency is a third party, and no hop.
  */
 record HopProver(CandidateProver prover, Declarations declarations) {
+  private static final String OMITTED_CALLERS_REASON =
+      "the callers of an unwatched hop did not run, because its replies in another order are unknown; attach the agent to that hop";
+
   Verdict proveCandidate(Candidate candidate) throws IOException {
     List<LostLink> links = listLostLinks(candidate);
     Optional<LostLink> probable = links.stream().filter(LostLink::probable).findFirst();
@@ -37,6 +41,14 @@ record HopProver(CandidateProver prover, Declarations declarations) {
       Proof proof = reproduced.proof();
       Assessment assessment = proof.assessment();
       List<Long> actorIds = proof.actors().stream().map(Actor::traceId).toList();
+      // A slice is a trace of its own.
+      if (assessment != null
+          && actorIds.stream().anyMatch(id -> candidate.findTrace(id).isEmpty())
+          && !EntrySlices.shareSender(candidate)) {
+        return new Verdict.Reproduced(
+            proof.withAssessment(assessment.vetoReport(OMITTED_CALLERS_REASON)),
+            reproduced.minimizedCandidate());
+      }
       for (LostLink link : links) {
         if (assessment != null
             && assessment.isWitnessed()

@@ -67,9 +67,9 @@ class SlicedCheckoutIT extends ServiceFixture {
                   .contains("chain-forced");
             });
     assertThat(listLiveServices("oversold")).containsOnly("gateway", "wallet");
-    assertThat(listLiveServices("chain-lost")).containsOnly("turns", "ledger", "wallet");
-    assertThat(listLiveServices("chain-oversold")).containsOnly("turns", "ledger", "wallet");
-    assertThat(listLiveServices("chain-overtaken")).containsOnly("turns", "ledger", "wallet");
+    assertThat(listLiveServices("chain-lost")).hasSameElementsAs(CheckoutShop.SERVICES);
+    assertThat(listLiveServices("chain-oversold")).hasSameElementsAs(CheckoutShop.SERVICES);
+    assertThat(listLiveServices("chain-overtaken")).hasSameElementsAs(CheckoutShop.SERVICES);
     assertThat(rerunReport("oversold", configuration)).isEqualTo(1);
     assertThat(rerunReport("chain-lost", configuration)).isEqualTo(1);
     assertThat(rerunReport("chain-oversold", configuration)).isEqualTo(1);
@@ -77,7 +77,7 @@ class SlicedCheckoutIT extends ServiceFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void faultyGatewayDoesNotBlockTheProofBelowIt(boolean missing) throws IOException {
+  void raceBelowAFaultyGatewayIsAnAnomaly(boolean missing) throws IOException {
     Path configuration =
         startShop(
             catalog ->
@@ -94,8 +94,8 @@ class SlicedCheckoutIT extends ServiceFixture {
               JsonNode findings = saveFindings();
               assertThat(listKeys(findings, "pending")).isSubsetOf("log");
               assertThat(listKeys(findings, REPRODUCED)).containsOnly("lost", "oversold");
-              // Only the gateway could show that it passes the wallet's refusal on.
-              assertThat(listKeys(findings, "confirmed")).containsOnly("lost");
+              // Only the gateway could show what its clients are told.
+              assertThat(listKeys(findings, "confirmed")).isEmpty();
               assertThat(listKeys(findings, "inconclusive")).contains("reversed");
             });
     assertThat(listLiveServices("lost")).containsOnly("wallet");
@@ -104,16 +104,56 @@ class SlicedCheckoutIT extends ServiceFixture {
     assertThat(rerunReport("oversold", configuration)).isEqualTo(1);
   }
 
-  /** The sibling's stub would tell its client "sold out" even alone, which then looks accepted. */
+  /**
+   * The sibling's stub would tell its client "sold out" even alone, which then looks accepted. Only
+   * the gateway shows that a refusal is a rate limit.
+   */
   @Test
-  void siblingWhoseCounterRefusesARequestRuns() throws IOException {
+  void safeguardOutsideTheSlicePreventsAReport() throws IOException {
     startShop(catalog -> {});
-    raceUntil("ranked", 60, 70, -30);
+    List<String> scenarios = List.of("ranked", "stored", "chain-limited");
+    scenarios.forEach(scenario -> raceUntil(scenario, 60, 70, -30));
 
-    awaitWhileRunning().until(() -> listKeys(saveFindings(), REPRODUCED).contains("ranked"));
+    awaitWhileRunning().until(() -> listKeys(saveFindings(), REPRODUCED).containsAll(scenarios));
 
     assertThat(listKeys(saveFindings(), "confirmed")).isEmpty();
-    assertThat(listLiveServices("ranked")).containsOnly("gateway", "turns", "wallet");
+  }
+
+  @Test
+  void rerunClearsOnlyABuildWhoseWholeRequestsAreHarmless() throws IOException {
+    startShop(catalog -> {});
+    raceUntil("lost", 30, 30, 70);
+    raceUntil("chain-lost", 30, 30, 70);
+    awaitWhileRunning()
+        .untilAsserted(
+            () -> assertThat(listKeys(saveFindings(), "confirmed")).contains("lost", "chain-lost"));
+
+    assertThat(
+            Map.of(
+                "a conflict that the gateway ignores",
+                rerunReport("chain-lost", writeFixedCatalog("ignored-conflict")),
+                "a stale check in a sibling",
+                rerunReport("lost", writeFixedCatalog("moved-check"))))
+        .doesNotContainValue(0);
+    assertThat(rerunReport("chain-lost", writeFixedCatalog("decrement"))).isZero();
+    assertThat(rerunReport("lost", writeFixedCatalog("decrement"))).isZero();
+  }
+
+  private Path writeFixedCatalog(String fix) throws IOException {
+    return writeCatalog(fix, createCatalog(Map.of("FIX", fix)));
+  }
+
+  private Map<String, Object> createCatalog(Map<String, String> environment) {
+    Map<String, Object> catalog = new HashMap<>();
+    List<String> services = CheckoutShop.SERVICES;
+    services.forEach(name -> catalog.put(name, createEntry(services.indexOf(name), environment)));
+    return catalog;
+  }
+
+  private Path writeCatalog(String name, Map<String, Object> catalog) throws IOException {
+    Path configuration = directory.resolve(name + ".json");
+    Json.MAPPER.writeValue(configuration.toFile(), Map.of("services", catalog));
+    return configuration;
   }
 
   private Path startShop(Consumer<Map<String, Object>> catalogEdit) throws IOException {
@@ -122,12 +162,10 @@ class SlicedCheckoutIT extends ServiceFixture {
     try (Jedis redis = new Jedis("127.0.0.1", redisPort)) {
       redis.set("price", "1999");
     }
-    Map<String, Object> catalog = new HashMap<>();
+    Map<String, Object> catalog = createCatalog(Map.of());
     List<String> services = CheckoutShop.SERVICES;
-    services.forEach(name -> catalog.put(name, createEntry(services.indexOf(name), Map.of())));
     catalogEdit.accept(catalog);
-    Path configuration = directory.resolve("cluster.json");
-    Json.MAPPER.writeValue(configuration.toFile(), Map.of("services", catalog));
+    Path configuration = writeCatalog("cluster", catalog);
     startCluster(configuration);
     for (String name : services) {
       startInstrumented(name, listArguments(services.indexOf(name)));
@@ -200,7 +238,7 @@ class SlicedCheckoutIT extends ServiceFixture {
   }
 
   private int rerunReport(String scenario, Path configuration) throws IOException {
-    Path bundle = directory.resolve(scenario + ".bundle");
+    Path bundle = directory.resolve(scenario + "-" + configuration.getFileName() + ".bundle");
     assertThat(
             getExitStatus("export", findReportId(scenario), "--output=" + bundle, getApiOption()))
         .isZero();

@@ -21,13 +21,23 @@ import java.util.function.Supplier;
  * /MODE/PATH} by requesting {@code /PATH}.
  */
 final class UnwatchedHop implements AutoCloseable {
+  private static final String REPLAY_HEADER = "Idempotent-Replayed";
+
   private final HttpClient client =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final HttpServer server;
   private final int calleePort;
 
-  private record Reply(int status, String body) {
+  private record Reply(int status, String body, List<String> replayMarks) {
+    Reply(int status, String body) {
+      this(status, body, List.of());
+    }
+
+    Reply annotate() {
+      return new Reply(status, "{\"result\": \"" + body + "\", \"version\": 2}");
+    }
+
     Reply merge(Reply other) {
       return new Reply(200, body + "," + other.body);
     }
@@ -70,7 +80,13 @@ final class UnwatchedHop implements AutoCloseable {
               () ->
                   client
                       .sendAsync(request.build(), HttpResponse.BodyHandlers.ofString())
-                      .thenApply(response -> new Reply(response.statusCode(), response.body())));
+                      .thenApply(
+                          response ->
+                              new Reply(
+                                  response.statusCode(),
+                                  response.body(),
+                                  response.headers().allValues(REPLAY_HEADER))));
+      reply.replayMarks.forEach(mark -> exchange.getResponseHeaders().add(REPLAY_HEADER, mark));
       exchange.sendResponseHeaders(reply.status, reply.body.length());
       exchange.getResponseBody().write(reply.body.getBytes(StandardCharsets.UTF_8));
     }
@@ -80,6 +96,8 @@ final class UnwatchedHop implements AutoCloseable {
     return switch (mode) {
       case "forward", "drop" -> callee.get().join();
       case "wrap", "rewrite" -> callee.get().join().wrap();
+      case "annotate" -> callee.get().join().annotate();
+      case "outside" -> new Reply(200, "shipped");
       case "parallel" -> callee.get().thenCombine(callee.get(), Reply::merge).join();
       case "sequence" -> callee.get().join().merge(callee.get().join());
       case "lock" -> {

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -81,6 +82,42 @@ class UnwatchedHopIT extends VerdictFixture {
   }
 
   @Test
+  void hopNeitherHidesASafeguardNorClearsADuplicate() throws IOException {
+    List<String> guarded = List.of("claimed", "claimed-opaque");
+    List<String> harmful = List.of("marked", "charged");
+    for (String scenario : guarded) {
+      awaitWhileRunning().until(() -> countSales(scenario, 2) == 1 && isOverdrawn(scenario));
+    }
+    for (String scenario : harmful) {
+      awaitWhileRunning().until(() -> countSales(scenario, 2) == 2);
+    }
+
+    awaitWhileRunning()
+        .untilAsserted(
+            () -> {
+              JsonNode findings = saveFindings();
+              assertThat(listScenarios(findings, "pending")).isEmpty();
+              assertThat(listScenarios(findings, ".*")).containsAll(guarded).containsAll(harmful);
+            });
+    JsonNode findings = saveFindings();
+    SoftAssertions.assertSoftly(
+        softly -> {
+          softly
+              .assertThat(listScenarios(findings, "confirmed"))
+              .doesNotContainAnyElementsOf(guarded);
+          softly
+              .assertThat(listScenarios(findings, "confirmed|anomaly|inconclusive"))
+              .containsAll(harmful);
+        });
+  }
+
+  private boolean isOverdrawn(String scenario) {
+    try (Jedis redis = new Jedis("127.0.0.1", redisPort)) {
+      return redis.get(scenario + ":" + (nextId - 1)).equals("-1");
+    }
+  }
+
+  @Test
   void hopThatDropsTheContextNeitherConfirmsNorClears() throws IOException {
     assertThat(List.of(countSales("dropped", 1), countSales("dropped-rewritten", 1)))
         .containsOnly(1L);
@@ -113,7 +150,7 @@ class UnwatchedHopIT extends VerdictFixture {
   private static List<String> listScenarios(JsonNode findings, String state) {
     return findings
         .valueStream()
-        .filter(finding -> finding.required("state").asText().equals(state))
+        .filter(finding -> finding.required("state").asText().matches(state))
         .flatMap(finding -> finding.required("resources").valueStream())
         .map(key -> key.asText().split(":", 2)[0])
         .toList();

@@ -1,0 +1,91 @@
+package io.raceproof.replay.stub;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raceproof.protocol.config.Declarations;
+import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.gate.Comparison;
+import io.raceproof.protocol.run.Run;
+import io.raceproof.protocol.run.RunStep;
+import io.raceproof.replay.plan.ReplayPlan;
+import io.raceproof.replay.plan.TraceBuilder;
+import io.raceproof.replay.schedule.ComparedValues;
+import io.raceproof.replay.schedule.RunResult;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class DivergentRepliesTest {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "{'granted':true}                  | {'granted':false}                 | true",
+        "{'state':'won'}                   | {'state':'won','error':'taken'}   | true",
+        "{'granted':true}                  | {'granted':true}                  | false",
+        "{'id':'ch_3MmlLrLkdIwHu7ix'}      | {'id':'ch_QwErTyUiOpAsDfGh'}      | false",
+        "{'user':'ann','note':'for ann'}   | {'user':'bob','note':'for bob'}   | false",
+        "{'at':'2027-01-10T08:00:01Z'}     | {'at':'2027-01-10T08:00:02Z'}     | false"
+      })
+  void onlyAnotherDecisionCounts(String firstReply, String secondReply, boolean expected) {
+    assertThat(findRoute(firstReply, secondReply, List.of()).isPresent()).isEqualTo(expected);
+  }
+
+  @Test
+  void numberCountsIfTheCodeBranchesOnIt() {
+    assertThat(
+            findRoute("{'rank':1}", "{'rank':2}", compareRanks(Comparison.Operator.GREATER, "1")))
+        .contains("POST outside:80/claims");
+    assertThat(findRoute("{'rank':1}", "{'rank':2}", compareRanks(Comparison.Operator.LESS, "90")))
+        .isEmpty();
+  }
+
+  private static List<Comparison> compareRanks(Comparison.Operator operator, String limit) {
+    return List.of(
+        new Comparison(1, 7, operator, "1", limit), new Comparison(2, 7, operator, "2", limit));
+  }
+
+  private static Optional<String> findRoute(
+      String firstReply, String secondReply, List<Comparison> comparisons) {
+    ReplayPlan plan =
+        TraceBuilder.planPair(
+            createRequest(1, "ann", firstReply),
+            createRequest(2, "bob", secondReply),
+            Declarations.NONE);
+    Run serial = TraceBuilder.createSerialRun(plan);
+    List<RunStep> steps =
+        serial.steps().stream()
+            .map(
+                step ->
+                    step.event().kind() == EventKind.CALL
+                        ? new RunStep(
+                            step.actorIndex(),
+                            step.stepKey(),
+                            step.event(),
+                            RunStep.Execution.RECORDED)
+                        : step)
+            .toList();
+    RunResult result =
+        new RunResult(
+            new Run(serial.actorOrder(), steps, serial.finalState()),
+            steps,
+            List.of(),
+            /* doubt= */ null,
+            /* blocked= */ false,
+            List.of(),
+            /* feasible= */ true,
+            ComparedValues.of(comparisons),
+            List.of());
+    return new DivergentReplies(plan, result).findRoute();
+  }
+
+  private static TraceBuilder createRequest(long traceId, String user, String reply) {
+    return new TraceBuilder(traceId, 100, 140)
+        .addCall(110, 120, "/claims?user=" + user, reply.replace('\'', '"'))
+        .addAccess(130, AccessType.WRITE, "stock", traceId);
+  }
+}
