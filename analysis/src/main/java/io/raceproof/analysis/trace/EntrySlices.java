@@ -3,7 +3,9 @@ package io.raceproof.analysis.trace;
 import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.event.EntryPoints;
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Trace;
+import io.raceproof.protocol.http.W3cTraceIds;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.Witness;
 import java.util.ArrayList;
@@ -35,7 +37,11 @@ public final class EntrySlices {
     if (accesses.size() < 2 || roots.isEmpty()) {
       return Optional.empty();
     }
-    List<Event> sliced = events.stream().map(event -> moveEvent(event, roots)).toList();
+    List<Event> sliced =
+        events.stream()
+            .map(event -> roots.contains(event) ? copyTraceHint(event, candidate) : event)
+            .map(event -> moveEvent(event, roots))
+            .toList();
     Event first = moveEvent(accesses.get(0), roots);
     Event second = moveEvent(accesses.get(1), roots);
     Set<Long> callerTraceIds =
@@ -108,6 +114,21 @@ public final class EntrySlices {
     return Optional.of(event)
         .filter(inner -> encloses(entry, inner))
         .map(inner -> Subtrees.moveToTrace(inner, entry, entry.position().traceId()));
+  }
+
+  /** Keeps the W3C trace id with which the client's request arrived. */
+  private static Event copyTraceHint(Event entry, Candidate candidate) {
+    Operation operation = entry.operation();
+    return candidate
+        .findTrace(entry.position().traceId())
+        .flatMap(Trace::findRootEntry)
+        .filter(root -> W3cTraceIds.findId(root).isPresent() && operation.seedHints().isEmpty())
+        .map(
+            root ->
+                operation.withContent(
+                    operation.request(), operation.response(), root.operation().seedHints()))
+        .map(entry::withOperation)
+        .orElse(entry);
   }
 
   private static Event moveEvent(Event event, List<Event> roots) {
