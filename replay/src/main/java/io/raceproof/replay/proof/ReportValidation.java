@@ -7,11 +7,9 @@ import io.raceproof.protocol.finding.Diagnosis;
 import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.run.Run;
-import io.raceproof.protocol.run.RunStep;
 import io.raceproof.protocol.witness.ReaderSource;
 import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.schedule.LiveSetGrewException;
-import io.raceproof.replay.schedule.OperationOrder;
 import io.raceproof.replay.schedule.RunContext;
 import io.raceproof.replay.schedule.RunResult;
 import io.raceproof.replay.schedule.Schedule;
@@ -37,9 +35,6 @@ import org.slf4j.LoggerFactory;
 record ReportValidation(
     PlanExplorer explorer, ReaderSource readers, ReproducedRace race, Proof proof) {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReportValidation.class);
-
-  /** An operation that only the interleaving causes shifts the segments of the next attempt. */
-  private static final int MAX_ALIGNMENT_RUN_COUNT = 3;
 
   sealed interface Result {}
 
@@ -119,7 +114,10 @@ record ReportValidation(
     for (List<Integer> order : orders) {
       requireNoDoubt(references.addRun(order, orders));
     }
-    ReproducedRace whole = repeatRace(context.plan(), runner, references, reuse);
+    Schedule schedule =
+        Schedule.ofStepOrder(race.result().operations(), race.schedule().actorOrder());
+    ReproducedRace whole =
+        new ReproducedRace(context.plan(), reuse, schedule, runner.execute(schedule), race.limit());
     // An added service may decide by its memory of the first run.
     references.checkAllRepeatable();
     requireNoDoubt(whole.result());
@@ -135,26 +133,6 @@ record ReportValidation(
   private static void requireNoDoubt(RunResult result) {
     if (result.doubt() != null) {
       throw new SandboxException(result.doubt());
-    }
-  }
-
-  /** Runs the operations of {@code plan} in the order that they had in the race. */
-  private ReproducedRace repeatRace(
-      ReplayPlan plan, Runner runner, ReferenceRuns references, ProcessReuse reuse)
-      throws IOException {
-    List<RunStep> serial =
-        references.listOrders().stream()
-            .filter(order -> order.size() == 1)
-            .flatMap(order -> references.getResult(order).operations().stream())
-            .toList();
-    Schedule schedule = OperationOrder.transferOrder(race.result(), serial);
-    for (int runCount = 1; ; runCount++) {
-      RunResult result = runner.execute(schedule);
-      Schedule aligned = OperationOrder.transferOrder(race.result(), result.operations());
-      if (aligned.equals(schedule) || runCount == MAX_ALIGNMENT_RUN_COUNT) {
-        return new ReproducedRace(plan, reuse, schedule, result, race.limit());
-      }
-      schedule = aligned;
     }
   }
 

@@ -16,7 +16,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Converts orders of operations to schedules. */
-public final class OperationOrder {
+final class OperationOrder {
   private record TimedStep(RunStep step, long time) {}
 
   private record Write(Event event, Access access) {
@@ -52,21 +52,6 @@ public final class OperationOrder {
         .sorted(Comparator.comparingLong(TimedStep::time))
         .map(TimedStep::step)
         .toList();
-  }
-
-  /**
-   * Returns the schedule that runs {@code operations} in the order of their steps in {@code model},
-   * a run of the same actors that may have stubbed some of them.
-   */
-  public static Schedule transferOrder(RunResult model, List<RunStep> operations) {
-    Map<String, Long> indexesByKey = new HashMap<>();
-    model.listOperationKeys().forEach(key -> indexesByKey.put(key, (long) indexesByKey.size()));
-    return createSchedule(
-        sortByTime(operations, step -> Optional.ofNullable(indexesByKey.get(step.stepKey())))
-            .stream()
-            .map(RunStep::actorIndex)
-            .toList(),
-        model.run().actorOrder().size());
   }
 
   /**

@@ -168,6 +168,13 @@ final class RunLog {
     return performedKeys.contains(stepKey);
   }
 
+  boolean hasCompleted(Schedule.Segment segment) {
+    String stepKey = segment.lastStepKey();
+    return stepKey == null
+        ? countOperations(segment.actor()) >= segment.operationCount()
+        : hasPerformed(stepKey);
+  }
+
   int countOperations(int actor) {
     return operationCounts.getOrDefault(actor, 0);
   }

@@ -1,10 +1,12 @@
 package io.raceproof.replay.schedule;
 
 import io.raceproof.protocol.run.Perturbation;
+import io.raceproof.protocol.run.RunStep;
 import io.raceproof.replay.plan.OutsideOrder;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +58,25 @@ public record Schedule(
         Mode.SUSPECT, List.of(segment), order, Perturbation.NONE, false, pause, contention);
   }
 
+  /**
+   * Returns the suspect schedule that switches actors after the same steps as {@code operations}
+   * do, however many other operations a larger live set adds.
+   */
+  public static Schedule ofStepOrder(List<RunStep> operations, List<Integer> actorOrder) {
+    List<RunStep> steps =
+        operations.stream().filter(step -> step.actorIndex() != RunStep.SHARED_ACTOR).toList();
+    List<Segment> segments =
+        IntStream.range(0, steps.size())
+            .filter(
+                index ->
+                    index == steps.size() - 1
+                        || steps.get(index).actorIndex() != steps.get(index + 1).actorIndex())
+            .mapToObj(steps::get)
+            .map(last -> new Segment(last.actorIndex(), 0, last.stepKey()))
+            .toList();
+    return new Schedule(Mode.SUSPECT, segments, actorOrder);
+  }
+
   public static Schedule ofReference(List<Integer> actorOrder) {
     return new Schedule(Mode.REFERENCE, List.of(), actorOrder);
   }
@@ -69,6 +90,14 @@ public record Schedule(
     SUSPECT
   }
 
-  /** Runs {@code actor} until it has performed {@code operationCount} commands and calls in all. */
-  public record Segment(int actor, int operationCount) {}
+  /**
+   * Runs {@code actor} until it has performed {@code operationCount} commands and calls in all.
+   *
+   * @param lastStepKey if not null, the segment ends with that operation instead
+   */
+  public record Segment(int actor, int operationCount, @Nullable String lastStepKey) {
+    public Segment(int actor, int operationCount) {
+      this(actor, operationCount, null);
+    }
+  }
 }

@@ -19,7 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
 
 /** Performs one run from the seed, one move at a time. It never forces what the code blocks. */
 public final class Scheduler {
@@ -153,7 +153,7 @@ public final class Scheduler {
           finder.collectEvents();
         }
         List<Move> moves = finder.listMoves();
-        Optional<Move> move = selectMove(moves, schedule, log::countOperations);
+        Optional<Move> move = selectMove(moves, schedule, log::hasCompleted);
         if (move.isEmpty()) {
           break;
         }
@@ -267,10 +267,10 @@ public final class Scheduler {
    * do.
    */
   static Optional<Move> selectMove(
-      List<Move> moves, Schedule schedule, IntUnaryOperator operationCounts) {
+      List<Move> moves, Schedule schedule, Predicate<Schedule.Segment> isCompleted) {
     List<Integer> priority = new ArrayList<>(List.of(RunStep.SHARED_ACTOR));
     schedule.segments().stream()
-        .filter(segment -> operationCounts.applyAsInt(segment.actor()) < segment.operationCount())
+        .filter(isCompleted.negate())
         .map(Schedule.Segment::actor)
         .forEach(priority::add);
     priority.addAll(schedule.actorOrder());

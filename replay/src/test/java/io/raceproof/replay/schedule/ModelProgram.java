@@ -109,7 +109,9 @@ record ModelProgram(List<List<Instruction>> actors) {
                           () -> {}))
               .toList();
       blocked |= schedule.actorOrder().stream().filter(machine::isRunning).count() > moves.size();
-      Optional<Move> move = Scheduler.selectMove(moves, schedule, actor -> counts[actor]);
+      Optional<Move> move =
+          Scheduler.selectMove(
+              moves, schedule, segment -> counts[segment.actor()] >= segment.operationCount());
       if (move.isEmpty()) {
         Run run = new Run(schedule.actorOrder(), steps, new StoreState(List.of()));
         return new Execution(

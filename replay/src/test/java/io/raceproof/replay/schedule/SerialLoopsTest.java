@@ -43,7 +43,7 @@ class SerialLoopsTest {
     return Scheduler.selectMove(
             SerialLoops.resumeLoops(moves, repetitions, ORDER, startedActors::contains),
             Schedule.ofReference(ORDER),
-            actor -> 0)
+            segment -> false)
         .orElseThrow()
         .action();
   }
