@@ -122,7 +122,8 @@ record ReportValidation(
     references.checkAllRepeatable();
     requireNoDoubt(whole.result());
     Judgment judgment =
-        new TrialJudge(context, references, createOptions(whole))
+        new TrialJudge(
+                context, references, createOptions(whole), new OtherRaces(context.plan(), null))
             .judgeRun(whole.schedule(), whole.result())
             .judgment();
     return whole.result().feasible() && repeatsProof(judgment)

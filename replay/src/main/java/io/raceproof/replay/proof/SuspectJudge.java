@@ -117,11 +117,10 @@ final class SuspectJudge {
   /**
    * Lists the races that remain once no proof holds for the contested key, that key's own first.
    * Another signature's race is left out only if a report is known to hold it. A rerun and a
-   * variant ask for one particular harm, and a wider search follows a search for a report.
+   * variant ask for one particular harm.
    */
   private List<TrialJudge.JudgedRun> listRemainingRaces() {
-    boolean takesOtherRaces =
-        options.recordedBuild() && options.variant() == null && options.reportSearch() == null;
+    boolean takesOtherRaces = options.recordedBuild() && options.variant() == null;
     return Stream.concat(
             anomalies.stream()
                 .filter(

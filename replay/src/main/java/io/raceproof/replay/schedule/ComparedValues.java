@@ -54,7 +54,7 @@ public record ComparedValues(Map<Hit, Comparison> comparisonsByHit, Set<Branch> 
     return new ComparedValues(comparisonsByHit, branches);
   }
 
-  private static Branch toBranch(Comparison comparison) {
+  public static Branch toBranch(Comparison comparison) {
     int textOrder = comparison.left().compareTo(comparison.right());
     boolean outcome =
         Operands.parse(comparison)

@@ -11,6 +11,7 @@ import io.raceproof.replay.plan.Events;
 import io.raceproof.replay.plan.HttpFields;
 import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.plan.ResponseShapes;
+import io.raceproof.replay.schedule.ComparedValues;
 import io.raceproof.replay.schedule.RunResult;
 import java.util.List;
 import java.util.Map;
@@ -125,18 +126,6 @@ public record DivergentReplies(ReplayPlan plan, RunResult result) {
   }
 
   private static boolean haveSameResult(Comparison first, Comparison second) {
-    return evaluateComparison(first) == evaluateComparison(second);
-  }
-
-  private static boolean evaluateComparison(Comparison comparison) {
-    int sign =
-        Tokens.parseNumber(comparison.left())
-            .flatMap(left -> Tokens.parseNumber(comparison.right()).map(left::compareTo))
-            .orElseGet(() -> comparison.left().compareTo(comparison.right()));
-    return switch (comparison.operator()) {
-      case EQUAL, REMAINDER -> sign == 0;
-      case LESS -> sign < 0;
-      case GREATER -> sign > 0;
-    };
+    return ComparedValues.toBranch(first).outcome() == ComparedValues.toBranch(second).outcome();
   }
 }
