@@ -40,7 +40,8 @@ public final class CatalogImages implements ImageStore {
   /** The digests that each tag has named, latest first. */
   private final Map<ImageName, List<String>> digestsByTag = new ConcurrentHashMap<>();
 
-  private volatile Map<String, List<String>> liveBuilds = Map.of();
+  /** Is empty while a worker awaits the controller's first list. */
+  private volatile Optional<Map<String, List<String>>> liveBuilds = Optional.of(Map.of());
 
   /** {@code dockerConfigFile} need not exist. */
   public CatalogImages(Path cacheDirectory, long maxCacheBytes, Path dockerConfigFile) {
@@ -72,7 +73,7 @@ public final class CatalogImages implements ImageStore {
       throws IOException {
     ImageName name =
         request.qualifier().isEmpty()
-            ? getCurrentName(request.service(), catalogName)
+            ? requireCurrentName(request.service(), catalogName)
             : catalogName.withQualifier(request.qualifier());
     try {
       // Other classes than the recorded ones suggest that the tag has moved.
@@ -92,6 +93,23 @@ public final class CatalogImages implements ImageStore {
     }
   }
 
+  @Override
+  public Optional<String> findCurrentDigest(String service, ImageName catalogName)
+      throws IOException {
+    ImageName current = requireCurrentName(service, catalogName);
+    if (listDigests(current).isEmpty()) {
+      refreshTag(current);
+    }
+    return findDigest(current);
+  }
+
+  private ImageName requireCurrentName(String service, ImageName catalogName) throws IOException {
+    if (catalogName.qualifier().isEmpty() && liveBuilds.isEmpty()) {
+      throw new IOException("the controller has not yet listed the builds of service " + service);
+    }
+    return getCurrentName(service, catalogName);
+  }
+
   /**
    * A fingerprint also changes when the last process of another image ends, so that a report that
    * needed that image is then rerun on the current one.
@@ -102,6 +120,7 @@ public final class CatalogImages implements ImageStore {
       Map<String, ServiceEntry> catalog,
       Collection<Origin> recordedOrigins) {
     Map<String, Long> extended = new TreeMap<>();
+    boolean hasLiveBuilds = liveBuilds.isPresent();
     fingerprints.forEach(
         (service, fingerprint) -> {
           ImageEntry image =
@@ -112,6 +131,7 @@ public final class CatalogImages implements ImageStore {
           }
           ImageName current = getCurrentName(service, image.name());
           findDigest(current)
+              .filter(digest -> hasLiveBuilds)
               .map(digest -> digest + hasOtherImage(service, current, digest, recordedOrigins))
               .map(state -> Hashing.combineHashes(fingerprint, Hashing.hashText(state)))
               .ifPresent(hash -> extended.put(service, hash));
@@ -127,7 +147,15 @@ public final class CatalogImages implements ImageStore {
    * {@code buildsByService} holds the live instances' builds, in the order of their first start.
    */
   void setLiveBuilds(Map<String, List<String>> buildsByService) {
-    liveBuilds = buildsByService;
+    liveBuilds = Optional.of(buildsByService);
+  }
+
+  /**
+   * Until the next {@link #setLiveBuilds}, no image has a fingerprint, and only a tag or digest
+   * names a current one.
+   */
+  void clearLiveBuilds() {
+    liveBuilds = Optional.empty();
   }
 
   ImageName getCurrentName(String service, ImageName catalogName) {
@@ -174,7 +202,7 @@ public final class CatalogImages implements ImageStore {
   }
 
   private List<String> listLiveQualifiers(String service) {
-    return liveBuilds.getOrDefault(service, List.of()).stream()
+    return liveBuilds.orElse(Map.of()).getOrDefault(service, List.of()).stream()
         .map(build -> BuildId.parse(build).qualifier())
         .filter(qualifier -> !qualifier.isEmpty())
         .toList();

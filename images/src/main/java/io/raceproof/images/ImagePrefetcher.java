@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +58,7 @@ public final class ImagePrefetcher {
     this.images = images;
     this.catalog = catalog;
     this.clock = clock;
+    images.clearLiveBuilds();
   }
 
   /**
@@ -74,16 +74,15 @@ public final class ImagePrefetcher {
     return !listCatalogNames().isEmpty();
   }
 
-  /** Resolves the current tag that has waited longest. */
+  /** Resolves the current or live tag that has waited longest. */
   public void refreshNextTag() {
     Map<ImageName, String> services = new HashMap<>();
     listCatalogNames()
         .forEach((service, name) -> services.put(images.getCurrentName(service, name), service));
-    Set<ImageName> usedNames = new HashSet<>(services.keySet());
-    listLiveBuilds().forEach(build -> usedNames.add(build.name));
+    listLiveBuilds().forEach(build -> services.put(build.name, build.service));
     if (lookupTimes.keySet().retainAll(services.keySet())) {
-      images.retainTags(usedNames);
-      lastFailures.keySet().retainAll(usedNames);
+      images.retainTags(services.keySet());
+      lastFailures.keySet().retainAll(services.keySet());
     }
     Instant now = clock.instant();
     services.keySet().stream()

@@ -79,6 +79,7 @@ class CatalogImagesTest extends ImageFixture {
 
   @Test
   void fingerprintFollowsTheTag() throws IOException {
+    prefetcher.setLiveBuilds(Map.of());
     assertThat(getFingerprint()).isEmpty();
     prefetcher.refreshNextTag();
     Optional<Long> before = getFingerprint();
@@ -115,6 +116,29 @@ class CatalogImagesTest extends ImageFixture {
     Directories.deleteTree(directory.resolve("layout"));
     assertThat(findDigest("v2")).contains(second);
     assertThatThrownBy(() -> findDigest(first)).hasMessageContaining("does not exist");
+  }
+
+  @Test
+  void currentImageIsUnknownUntilTheControllerListsTheLiveBuilds() throws IOException {
+    prefetcher.refreshNextTag();
+    assertThat(getFingerprint()).isEmpty();
+
+    layout.setTag("latest", layout.getManifest("v2"));
+    catalogName = repository;
+    assertThatThrownBy(() -> findDigest("")).isInstanceOf(IOException.class);
+  }
+
+  @Test
+  void followsTheTagOfALiveBuildThatIsNotCurrent() throws IOException {
+    layout.setTag("canary", layout.getManifest("v1"));
+    prefetcher.setLiveBuilds(Map.of("stock", List.of("a:canary")));
+    assertThat(findDigest("canary")).contains(first);
+
+    layout.setTag("canary", layout.getManifest("v2"));
+    prefetcher.refreshNextTag();
+    prefetcher.refreshNextTag();
+
+    assertThat(findDigest("canary")).contains(second);
   }
 
   private void moveTag(String source) throws IOException {

@@ -7,6 +7,7 @@ import io.raceproof.controller.state.Priority;
 import io.raceproof.controller.state.Report;
 import io.raceproof.controller.state.StateCommand;
 import io.raceproof.controller.state.StoredProof;
+import io.raceproof.protocol.cluster.DeployedBuild;
 import io.raceproof.protocol.cluster.LaterCalls;
 import io.raceproof.protocol.cluster.NodeReport;
 import io.raceproof.protocol.cluster.ReplayInputs;
@@ -63,6 +64,7 @@ final class LeaseService implements ReplayQueue {
       Job job,
       @Nullable StoredBundle report,
       Map<String, String> deployedDigests,
+      List<DeployedBuild> pinnedBuilds,
       List<Long> reportedProofs,
       Map<String, Duration> downtimes,
       boolean acceptsAnomalies,
@@ -77,6 +79,7 @@ final class LeaseService implements ReplayQueue {
               .map(report -> StoredBundle.forRerun(policy.describeReport(report), report))
               .orElse(null),
           state.getSignatures().isRetry(job) ? state.getRoster().getDeployedDigests() : Map.of(),
+          listPinnedBuilds(state, job),
           listReportedProofs(state, job),
           downtimes,
           state.hasFormat(4),
@@ -89,6 +92,7 @@ final class LeaseService implements ReplayQueue {
           Bytes.wrap(access.readBlob(job.candidate())),
           report == null ? null : report.readBundle(access),
           deployedDigests,
+          pinnedBuilds,
           reportedProofs,
           downtimes,
           acceptsAnomalies,
@@ -242,6 +246,7 @@ final class LeaseService implements ReplayQueue {
                   new HashSet<>(
                       state.getJobs().findJob(jobId).map(Job::services).orElse(List.of()));
               services.addAll(inputs.buildDigests().keySet());
+              services.addAll(inputs.startedServices());
               state
                   .getJobs()
                   .findJob(jobId)
@@ -256,6 +261,8 @@ final class LeaseService implements ReplayQueue {
               // Only the worker knows which builds ran. Its reports cover services outside the
               // recording.
               relevant.putAll(inputs.buildFingerprints());
+              // An unknown build differs from the first fingerprint that the workers agree on.
+              inputs.startedServices().forEach(service -> relevant.putIfAbsent(service, 0L));
               relevant.keySet().retainAll(services);
               return relevant;
             });
@@ -314,6 +321,16 @@ final class LeaseService implements ReplayQueue {
                     job.priority() != Priority.RERUN
                         && !listReportedProofs(state, job).contains(hash))
             .isPresent();
+  }
+
+  private static List<DeployedBuild> listPinnedBuilds(ControllerState state, Job job) {
+    if (state.getSignatures().isRetry(job)) {
+      return state.getRoster().listDeployedBuilds();
+    }
+    return state.getReports().findReport(job.groupId()).stream()
+        .flatMap(report -> report.listPinnedBuilds().stream())
+        .filter(build -> state.getRoster().listDeployedBuilds().contains(build))
+        .toList();
   }
 
   private static List<Long> listReportedProofs(ControllerState state, Job job) {

@@ -4,6 +4,7 @@ import io.raceproof.controller.state.ControllerState;
 import io.raceproof.controller.state.Report;
 import io.raceproof.controller.state.SignatureHistory;
 import io.raceproof.controller.state.StateCommand;
+import io.raceproof.protocol.cluster.DeployedBuild;
 import io.raceproof.protocol.cluster.WindowDefect;
 import io.raceproof.protocol.witness.MissingEvidence;
 import io.raceproof.protocol.witness.Witness;
@@ -14,8 +15,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 
-/** Revisits reports when the catalog gets a new build or late events reach their windows. */
+/**
+ * Revisits reports when the catalog gets a new build, a pinned build ends, or late events reach
+ * their windows.
+ */
 final class ReportReviewer {
   private static final int MAX_QUEUED_RERUNS = 256;
 
@@ -39,10 +45,12 @@ final class ReportReviewer {
         access.callLocked(
             state -> {
               int queuedCount = state.getJobs().getTotals().rerunCount();
+              Set<DeployedBuild> deployed = Set.copyOf(state.getRoster().listDeployedBuilds());
               return state.getReports().listReports().stream()
                   .filter(
                       report ->
                           hasNewBuild(report, builds)
+                              || !deployed.containsAll(report.listPinnedBuilds())
                               || settings.filter(report::hasOutdatedSettings).isPresent()
                               || settings
                                   .filter(current -> needsKeptCandidate(state, report, current))
@@ -113,7 +121,8 @@ final class ReportReviewer {
   }
 
   private static boolean hasNewBuild(Report report, Map<String, Long> builds) {
-    return report.getProof().services().stream()
+    return Stream.concat(
+            report.getProof().services().stream(), report.getBuildFingerprints().keySet().stream())
         .anyMatch(
             service ->
                 builds.containsKey(service)

@@ -6,6 +6,7 @@ import io.raceproof.controller.state.KeptCandidate;
 import io.raceproof.controller.state.Report;
 import io.raceproof.controller.state.SignatureHistory;
 import io.raceproof.controller.state.StateCommand;
+import io.raceproof.protocol.cluster.DeployedBuild;
 import io.raceproof.protocol.cluster.ReaderRegistry;
 import io.raceproof.protocol.cluster.ReplayJob;
 import io.raceproof.protocol.cluster.SettingsFingerprints;
@@ -25,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -126,8 +128,9 @@ final class RetryService implements ReaderRegistry {
     if (idle.isEmpty()) {
       return;
     }
-    Map<String, String> deployed =
-        access.callLocked(state -> state.getRoster().getDeployedDigests());
+    Map<String, List<DeployedBuild>> deployed =
+        access.callLocked(state -> state.getRoster().listDeployedBuilds()).stream()
+            .collect(Collectors.groupingBy(DeployedBuild::service));
     List<String> signatureIds =
         selectOutdated(idle, queued, deployed, access.callLocked(state -> state.hasFormat(4)));
     if (!signatureIds.isEmpty()) {
@@ -158,7 +161,7 @@ final class RetryService implements ReaderRegistry {
   private synchronized List<String> selectOutdated(
       List<KeptCandidate> idle,
       List<KeptCandidate> queued,
-      Map<String, String> deployedDigests,
+      Map<String, List<DeployedBuild>> deployedBuilds,
       boolean acceptsAnomalies) {
     Map<String, Long> builds = nodes.getAgreedFingerprints();
     Optional<Long> settings = nodes.findAgreedSettings();
@@ -184,7 +187,7 @@ final class RetryService implements ReaderRegistry {
                   .anyMatch(
                       service ->
                           differs(builds, kept.buildFingerprints(), service)
-                              || differs(deployedDigests, kept.inputs().buildDigests(), service)))
+                              || hasReplacedBuild(kept, service, deployedBuilds)))
           || (!readers.keys().isEmpty() && newSites.stream().anyMatch(readers::lacksSite))) {
         signatureIds.add(kept.job().groupId());
       }
@@ -206,7 +209,17 @@ final class RetryService implements ReaderRegistry {
                     .anyMatch(service -> differs(builds, kept.buildFingerprints(), service))));
   }
 
-  private static <T> boolean differs(Map<String, T> current, Map<String, T> used, String service) {
+  private static boolean hasReplacedBuild(
+      KeptCandidate kept, String service, Map<String, List<DeployedBuild>> deployedBuilds) {
+    List<DeployedBuild> deployed = deployedBuilds.get(service);
+    return deployed != null
+        && deployed.stream()
+            .noneMatch(
+                build -> build.buildDigest().equals(kept.inputs().buildDigests().get(service)));
+  }
+
+  private static boolean differs(
+      Map<String, Long> current, Map<String, Long> used, String service) {
     return current.containsKey(service)
         && used.containsKey(service)
         && !current.get(service).equals(used.get(service));

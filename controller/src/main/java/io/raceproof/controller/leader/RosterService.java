@@ -4,8 +4,8 @@ import io.raceproof.controller.raft.NoLeaderException;
 import io.raceproof.controller.state.ControllerState;
 import io.raceproof.controller.state.EpochMicros;
 import io.raceproof.controller.state.StateCommand;
+import io.raceproof.protocol.cluster.DeployedBuild;
 import io.raceproof.protocol.cluster.EmitterProgress;
-import io.raceproof.protocol.cluster.EmitterRegistration;
 import io.raceproof.protocol.cluster.EmitterRoster;
 import io.raceproof.protocol.cluster.Retirement;
 import io.raceproof.protocol.cluster.RosterEntry;
@@ -15,7 +15,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
@@ -88,19 +87,11 @@ final class RosterService implements EmitterRoster {
 
   @Override
   public Map<String, List<String>> listLiveBuilds() throws IOException {
-    List<RosterEntry> entries =
-        access.callLocked(state -> List.copyOf(state.getRoster().listEntries()));
-    return entries.stream()
-        .filter(entry -> entry.getState() == RosterEntry.State.LIVE)
-        .map(RosterEntry::registration)
-        .sorted(Comparator.comparingLong(EmitterRegistration::startMicros))
-        .map(
-            registration ->
-                Map.entry(registration.origin().service(), registration.origin().buildDigest()))
-        .distinct()
+    return access.callLocked(state -> state.getRoster().listDeployedBuilds()).stream()
         .collect(
             Collectors.groupingBy(
-                Map.Entry::getKey, Collectors.mapping(Map.Entry::getValue, Collectors.toList())));
+                DeployedBuild::service,
+                Collectors.mapping(DeployedBuild::buildDigest, Collectors.toList())));
   }
 
   /** Returns the live emitters that have ended and neither started nor sealed after {@code at}. */

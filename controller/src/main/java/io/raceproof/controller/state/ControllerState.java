@@ -243,7 +243,7 @@ public final class ControllerState implements ReplicatedState {
       getRoster().applyUpdate(update);
     } else if (command instanceof StateCommand.SaveCoverage save) {
       getMembership().saveWindowCounts(save.windows());
-      getRoster().saveProgress(save.emitters(), save.at(), upgraded);
+      getRoster().saveProgress(save.emitters(), save.at(), upgraded, hasFormat(5));
       if (upgraded) {
         getJobs().saveShedClassCount(save.shedClassCount());
       }

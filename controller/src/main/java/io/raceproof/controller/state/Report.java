@@ -6,6 +6,8 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.raceproof.controller.blob.BlobId;
+import io.raceproof.protocol.cluster.DeployedBuild;
+import io.raceproof.protocol.cluster.ReplayInputs;
 import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.finding.Assessment;
 import io.raceproof.protocol.finding.Decision;
@@ -62,6 +64,11 @@ public final class Report {
 
   private ProofSummary proof;
   private SortedMap<String, Long> buildFingerprints = new TreeMap<>();
+
+  /** The {@link ReplayInputs#pinnedBuilds} of the last run. A rerun uses them until they end. */
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  private List<DeployedBuild> pinnedBuilds = List.of();
+
   private Instant firstSeenAt;
   private Instant confirmedAt;
   private long occurrenceCount;
@@ -325,6 +332,15 @@ public final class Report {
     return Collections.unmodifiableMap(buildFingerprints);
   }
 
+  public List<DeployedBuild> listPinnedBuilds() {
+    return pinnedBuilds;
+  }
+
+  private void setBuilds(Map<String, Long> fingerprints, @Nullable ReplayInputs inputs) {
+    buildFingerprints = new TreeMap<>(fingerprints);
+    pinnedBuilds = inputs == null ? List.of() : inputs.pinnedBuilds();
+  }
+
   public boolean hasUndecidedRerun() {
     return undecided;
   }
@@ -502,7 +518,7 @@ public final class Report {
       proof = added;
       proofLost = false;
       previewJobId = null;
-      buildFingerprints = new TreeMap<>(command.buildFingerprints());
+      setBuilds(command.buildFingerprints(), command.inputs());
       linesHash = command.proof().linesHash();
       lateEvidence = "";
       markReproduced(added.provenAt());
@@ -527,13 +543,13 @@ public final class Report {
 
   void recordRerun(StateCommand.ConfirmJob rerun) {
     linesHash = rerun.proof().linesHash();
-    buildFingerprints = new TreeMap<>(rerun.buildFingerprints());
+    setBuilds(rerun.buildFingerprints(), rerun.inputs());
     markReproduced(rerun.at());
   }
 
   void recordRerun(StateCommand.CompleteJob rerun, boolean upgraded) {
     linesHash = null;
-    buildFingerprints = new TreeMap<>(rerun.buildFingerprints());
+    setBuilds(rerun.buildFingerprints(), rerun.inputs());
     Verdict verdict = rerun.verdict();
     if (upgraded) {
       undecided = verdict instanceof Verdict.Inconclusive;

@@ -1,5 +1,7 @@
 package io.raceproof.controller.state;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.raceproof.protocol.cluster.DeployedBuild;
 import io.raceproof.protocol.cluster.EmitterProgress;
 import io.raceproof.protocol.cluster.EmitterRegistration;
 import io.raceproof.protocol.cluster.Retirement;
@@ -58,6 +60,10 @@ public final class Roster {
   /** Oldest first. */
   private final List<Revocation> revocations = new ArrayList<>();
 
+  /** By service, the build of its last purged emitter, oldest first. */
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  private final Map<String, String> purgedBuilds = new LinkedHashMap<>();
+
   private long purgedThroughMicros;
   private EventCounts purgedEvents = EventCounts.ZERO;
   private long version;
@@ -70,16 +76,47 @@ public final class Roster {
     return Collections.unmodifiableCollection(entries.values());
   }
 
-  /** Returns, by service, the build of the live emitter that started last. */
+  /** Returns, by service, the last of its {@link #listDeployedBuilds}. */
   public Map<String, String> getDeployedDigests() {
     Map<String, String> digests = new HashMap<>();
-    listEntries().stream()
-        .filter(entry -> entry.getState() == RosterEntry.State.LIVE)
-        .map(RosterEntry::registration)
-        .sorted(Comparator.comparingLong(EmitterRegistration::startMicros))
-        .forEach(
-            emitter -> digests.put(emitter.origin().service(), emitter.origin().buildDigest()));
+    listDeployedBuilds().forEach(build -> digests.put(build.service(), build.buildDigest()));
     return digests;
+  }
+
+  /**
+   * Lists the live emitters' builds in the order of their first start. A service without a live
+   * emitter has the build that ended last, because a restart or a scale to zero deploys nothing.
+   */
+  public List<DeployedBuild> listDeployedBuilds() {
+    List<DeployedBuild> builds =
+        listEntries().stream()
+            .filter(entry -> entry.getState() == RosterEntry.State.LIVE)
+            .map(RosterEntry::registration)
+            .sorted(Comparator.comparingLong(EmitterRegistration::startMicros))
+            .map(emitter -> DeployedBuild.of(emitter.origin()))
+            .distinct()
+            .collect(Collectors.toCollection(ArrayList::new));
+    Map<String, String> endedBuilds = new LinkedHashMap<>(purgedBuilds);
+    putLastBuilds(listEntries(), endedBuilds);
+    builds.forEach(live -> endedBuilds.remove(live.service()));
+    endedBuilds.forEach((service, digest) -> builds.add(new DeployedBuild(service, digest)));
+    return builds;
+  }
+
+  /** Puts, for each service, the build of the one of {@code emitters} that was retired last. */
+  private static void putLastBuilds(
+      Collection<RosterEntry> emitters, Map<String, String> buildsByService) {
+    emitters.stream()
+        .filter(entry -> entry.retirement() != null)
+        .sorted(
+            Comparator.comparingLong(
+                entry -> Objects.requireNonNull(entry.retirement()).atMicros()))
+        .map(entry -> entry.registration().origin())
+        .forEach(
+            origin -> {
+              buildsByService.remove(origin.service());
+              buildsByService.put(origin.service(), origin.buildDigest());
+            });
   }
 
   /**
@@ -187,7 +224,8 @@ public final class Roster {
     version++;
   }
 
-  void saveProgress(List<EmitterProgress> updates, Instant now, boolean upgraded) {
+  void saveProgress(
+      List<EmitterProgress> updates, Instant now, boolean upgraded, boolean hasFormat5) {
     for (EmitterProgress progress : updates) {
       if (entries.containsKey(progress.emitterId())) {
         savedProgress.put(progress.emitterId(), progress);
@@ -202,6 +240,12 @@ public final class Roster {
     if (!expired.isEmpty()) {
       if (upgraded) {
         expired.forEach(entry -> rememberRetirement(Objects.requireNonNull(entry.retirement())));
+      }
+      if (hasFormat5) {
+        putLastBuilds(expired, purgedBuilds);
+        while (purgedBuilds.size() > MAX_TOMBSTONE_COUNT) {
+          purgedBuilds.remove(purgedBuilds.keySet().iterator().next());
+        }
       }
       expired.forEach(this::purgeEntry);
       patternIds

@@ -26,8 +26,40 @@ final class StateMigration {
 
   /** Returns {@code command} as a replica that knows only {@code formatVersion} decodes it. */
   static StateCommand omitLaterFields(StateCommand command, int formatVersion) {
-    StateCommand version3 = formatVersion < 4 ? omitVersion4Fields(command) : command;
+    StateCommand version4 = formatVersion < 5 ? omitVersion5Fields(command) : command;
+    StateCommand version3 = formatVersion < 4 ? omitVersion4Fields(version4) : version4;
     return formatVersion < 3 ? omitVersion3Fields(version3) : version3;
+  }
+
+  private static StateCommand omitVersion5Fields(StateCommand command) {
+    if (command instanceof StateCommand.CompleteJob complete) {
+      return new StateCommand.CompleteJob(
+          complete.jobId(),
+          complete.verdict(),
+          complete.buildFingerprints(),
+          omitUsedBuilds(complete.inputs()),
+          complete.at());
+    }
+    if (command instanceof StateCommand.ConfirmJob confirm) {
+      return new StateCommand.ConfirmJob(
+          confirm.jobId(),
+          confirm.proof(),
+          confirm.buildFingerprints(),
+          omitUsedBuilds(confirm.inputs()),
+          confirm.rerunConflict(),
+          confirm.at());
+    }
+    return command;
+  }
+
+  private static @Nullable ReplayInputs omitUsedBuilds(@Nullable ReplayInputs inputs) {
+    return inputs == null
+        ? null
+        : new ReplayInputs(
+            inputs.settingsFingerprint(),
+            inputs.buildDigests(),
+            inputs.readers(),
+            inputs.buildFingerprints());
   }
 
   private static StateCommand omitVersion4Fields(StateCommand command) {

@@ -7,6 +7,7 @@ import io.raceproof.controller.raft.Consensus;
 import io.raceproof.controller.state.ControllerState;
 import io.raceproof.controller.state.StateCommand;
 import io.raceproof.protocol.cluster.CandidateSink;
+import io.raceproof.protocol.cluster.DeployedBuild;
 import io.raceproof.protocol.cluster.FindingStore;
 import io.raceproof.protocol.cluster.Member;
 import io.raceproof.protocol.cluster.NodeRegistry;
@@ -32,6 +33,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -51,6 +53,9 @@ final class TestLeader implements Consensus {
   boolean rejectsCommands;
   volatile Runnable beforeCommit = () -> {};
   Map<String, Long> ranBuilds = Map.of();
+  List<DeployedBuild> pinnedBuilds = List.of();
+  List<String> startedServices = List.of();
+  Map<String, Long> otherFingerprints = Map.of();
   ConsultedReaders readers = ConsultedReaders.NONE;
   LaterCallService.Searcher searcher = (candidate, maxStaleness, known, complete) -> List.of();
   private LeaderServices services;
@@ -106,16 +111,14 @@ final class TestLeader implements Consensus {
 
   void reportWorker(String id, long buildFingerprint) throws IOException {
     Member member = new Member(id, 1, Set.of(Role.SANDBOX), id, "http://" + id, "");
+    Map<String, Long> fingerprints = new HashMap<>(otherFingerprints);
+    fingerprints.put(Samples.SERVICE, buildFingerprint);
     getService(NodeRegistry.class)
         .reportNode(
             new NodeReport(
                 member,
                 1,
-                new NodeReport.Sandbox(
-                    "bubblewrap",
-                    2,
-                    Map.of(Samples.SERVICE, buildFingerprint),
-                    settingsFingerprint),
+                new NodeReport.Sandbox("bubblewrap", 2, fingerprints, settingsFingerprint),
                 /* configurationInvalid= */ false,
                 /* diskFailing= */ false,
                 0));
@@ -146,7 +149,12 @@ final class TestLeader implements Consensus {
             job.jobId(),
             verdict,
             new ReplayInputs(
-                settingsFingerprint, job.decodeCandidate().getBuildDigests(), readers, ranBuilds));
+                settingsFingerprint,
+                job.decodeCandidate().getBuildDigests(),
+                readers,
+                ranBuilds,
+                pinnedBuilds,
+                startedServices));
   }
 
   void replayWitness(Witness witness, Verdict verdict) throws IOException {

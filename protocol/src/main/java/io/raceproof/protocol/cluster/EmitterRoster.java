@@ -30,6 +30,9 @@ public interface EmitterRoster {
    */
   List<String> retireEndedEmitters(Set<String> emitterIds) throws IOException;
 
-  /** Lists by service the build digests of the live emitters, in the order of their first start. */
+  /**
+   * Lists by service the build digests of the live emitters, in the order of their first start. A
+   * service without one has the build that ended last.
+   */
   Map<String, List<String>> listLiveBuilds() throws IOException;
 }

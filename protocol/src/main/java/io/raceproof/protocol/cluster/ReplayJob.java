@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param compressedCandidate see {@link PackedCandidate#compressed}
  * @param bundle if not null, the job reruns this bundle on the catalog's current builds
  * @param deployedDigests for a kept candidate, the builds that production now runs, by service
+ * @param pinnedBuilds builds that production still runs. An origin with one of them keeps it,
+ *     whatever {@code bundle} and {@code deployedDigests} say
  * @param reportedProofs the hashes of the proofs that the controller would not store again
  * @param downtimes by service, how long it has had no instance; a service that ended long ago is
  *     absent. Null if unknown, as from a controller of an earlier release
@@ -35,6 +37,7 @@ public record ReplayJob(
     Bytes compressedCandidate,
     @Nullable Bundle bundle,
     Map<String, String> deployedDigests,
+    List<DeployedBuild> pinnedBuilds,
     List<Long> reportedProofs,
     @Nullable Map<String, Duration> downtimes,
     boolean acceptsAnomalies,
@@ -44,12 +47,13 @@ public record ReplayJob(
       "upgrade the controllers, which then list it as an anomaly";
 
   public ReplayJob {
+    pinnedBuilds = Objects.requireNonNullElse(pinnedBuilds, List.of());
     reportedProofs = Objects.requireNonNullElse(reportedProofs, List.of());
     laterCalls = Objects.requireNonNullElse(laterCalls, List.of());
   }
 
   public ReplayJob(long jobId, Bytes compressedCandidate, @Nullable Bundle bundle) {
-    this(jobId, compressedCandidate, bundle, Map.of(), List.of(), null, true, List.of());
+    this(jobId, compressedCandidate, bundle, Map.of(), List.of(), List.of(), null, true, List.of());
   }
 
   /** Returns {@code verdict}, or an inconclusive one if the controller would report an anomaly. */
@@ -80,6 +84,7 @@ public record ReplayJob(
 
   public Candidate decodeCandidate() {
     return CompressedJson.decodeValue(compressedCandidate.unwrap(), Candidate.class)
-        .withBuildDigests(deployedDigests);
+        .withBuildDigests(
+            deployedDigests, origin -> pinnedBuilds.contains(DeployedBuild.of(origin)));
   }
 }

@@ -25,6 +25,12 @@ public interface ImageStore {
   Optional<UnpackedImage> findImage(ImageName catalogName, ImageRequest request) throws IOException;
 
   /**
+   * Returns the digest of the current image of {@code service}. Looks its tag up if that is
+   * unknown.
+   */
+  Optional<String> findCurrentDigest(String service, ImageName catalogName) throws IOException;
+
+  /**
    * Returns {@code fingerprints} with the current image of each service mixed in, and without the
    * services whose current image is unknown. Contacts no registry.
    *

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -73,18 +74,20 @@ public record Candidate(
 
   /**
    * Returns a copy that is replayed on the builds in {@code digests}, by service, instead of the
-   * recorded ones.
+   * recorded ones. The origins that {@code isPinned} accepts keep theirs.
    */
-  public Candidate withBuildDigests(Map<String, String> digests) {
+  public Candidate withBuildDigests(Map<String, String> digests, Predicate<Origin> isPinned) {
     UnaryOperator<Event> replaceBuild =
         event -> {
           Origin origin = event.origin();
-          return event.withOrigin(
-              new Origin(
-                  origin.emitterId(),
-                  origin.service(),
-                  origin.instanceId(),
-                  digests.getOrDefault(origin.service(), origin.buildDigest())));
+          return isPinned.test(origin)
+              ? event
+              : event.withOrigin(
+                  new Origin(
+                      origin.emitterId(),
+                      origin.service(),
+                      origin.instanceId(),
+                      digests.getOrDefault(origin.service(), origin.buildDigest())));
         };
     return digests.isEmpty()
         ? this

@@ -2,6 +2,7 @@ package io.raceproof.replay.host;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.raceproof.protocol.cluster.DeployedBuild;
 import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.config.ServiceEntry;
 import io.raceproof.protocol.event.Trace;
@@ -50,9 +51,10 @@ public sealed interface HostRequest {
       implements HostRequest {}
 
   /**
-   * {@code recordedServices} run the bundle's builds, and the others the catalog's current ones.
+   * The origins with one of {@code recordedBuilds} run the bundle's build, and the others the
+   * catalog's current one.
    */
-  record RerunBundle(Bundle bundle, Declarations declarations, Set<String> recordedServices)
+  record RerunBundle(Bundle bundle, Declarations declarations, List<DeployedBuild> recordedBuilds)
       implements HostRequest {}
 
   /** Answers a {@link HostMessage.ReaderQuery}. */

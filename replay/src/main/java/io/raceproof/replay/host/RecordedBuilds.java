@@ -1,7 +1,9 @@
 package io.raceproof.replay.host;
 
+import io.raceproof.protocol.cluster.DeployedBuild;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Origin;
+import io.raceproof.protocol.finding.Bundle;
 import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.image.BuildId;
 import io.raceproof.protocol.image.UnpackedImage;
@@ -10,6 +12,8 @@ import io.raceproof.sandbox.build.BuildSelector;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /** Carries builds from a job to its processes, and from those to its proof. */
 public final class RecordedBuilds {
@@ -33,12 +37,25 @@ public final class RecordedBuilds {
                             && origin.emitterId() == ran.emitterId())
                 .findFirst()
                 .orElse(ran);
-        if (rerun.recordedServices().contains(ran.service())) {
+        if (rerun.recordedBuilds().contains(DeployedBuild.of(recorded))) {
           builds.put(recorded, BuildId.parse(ran.buildDigest()));
+        } else if (rerun.recordedBuilds().stream()
+            .anyMatch(build -> build.service().equals(ran.service()))) {
+          builds.put(recorded, BuildSelector.CURRENT);
         }
       }
     }
     return builds;
+  }
+
+  /** Lists the builds of {@code services} in the recording and the proof of {@code bundle}. */
+  public static List<DeployedBuild> listServiceBuilds(Bundle bundle, Set<String> services) {
+    return Stream.concat(
+            listOrigins(bundle.candidate()).stream(), bundle.proof().liveServices().stream())
+        .filter(origin -> services.contains(origin.service()))
+        .map(DeployedBuild::of)
+        .distinct()
+        .toList();
   }
 
   public static List<Origin> listOrigins(Candidate candidate) {

@@ -184,7 +184,7 @@ public final class SandboxHost {
     }
     if (request instanceof HostRequest.RerunBundle rerun) {
       Bundle bundle = rerun.bundle();
-      return createReply(
+      Verdict verdict =
           replayCandidate(
               bundle.candidate(),
               (candidate, readers) ->
@@ -195,7 +195,11 @@ public final class SandboxHost {
                           ProvenCauses.NONE,
                           readers,
                           DismissalStore.NONE)
-                      .rerunBundle(bundle.withCandidate(candidate))),
+                      .rerunBundle(bundle.withCandidate(candidate)));
+      return createReply(
+          verdict instanceof Verdict.Reproduced
+              ? verdict
+              : builds.findMissingBuild().map(Verdict.class::cast).orElse(verdict),
           null);
     }
     if (request instanceof HostRequest.ReplaceBuilds replacement) {
@@ -355,6 +359,7 @@ public final class SandboxHost {
         check,
         pool.listWarmServices(),
         pool.takeBuildPaths(),
+        builds.listSelections(),
         stores.estimateMemoryBytes(),
         pool.getClassSharing().takeClassLists());
   }

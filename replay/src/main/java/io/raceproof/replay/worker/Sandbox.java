@@ -1,5 +1,6 @@
 package io.raceproof.replay.worker;
 
+import io.raceproof.protocol.cluster.DeployedBuild;
 import io.raceproof.protocol.codec.FormatException;
 import io.raceproof.protocol.config.Configuration;
 import io.raceproof.protocol.config.Declarations;
@@ -12,13 +13,17 @@ import io.raceproof.protocol.witness.ReaderExamples;
 import io.raceproof.protocol.witness.ReaderSource;
 import io.raceproof.replay.host.HostReply;
 import io.raceproof.replay.host.HostRequest;
+import io.raceproof.replay.host.RecordedBuilds;
 import io.raceproof.replay.proof.ProvenCauses;
 import io.raceproof.sandbox.archive.ArchiveCache;
+import io.raceproof.sandbox.build.SelectedBuild;
 import io.raceproof.sandbox.isolation.Isolation;
 import io.raceproof.sandbox.testbed.BuildFingerprints;
 import io.raceproof.sandbox.testbed.ServiceCheck;
 import java.io.IOException;
 import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -39,6 +44,7 @@ public final class Sandbox implements AutoCloseable {
   private final SandboxOptions options;
   private final @Nullable ArchiveCache archives;
   private final BuildFingerprints builds;
+  private final Set<SelectedBuild> selectedBuilds = new HashSet<>();
   private volatile @Nullable HostProcess host;
   private boolean closed;
   private boolean lastRequestKilled;
@@ -90,19 +96,19 @@ public final class Sandbox implements AutoCloseable {
         bundle,
         configuration,
         ReaderExamples.toSource(bundle.proof().readerExamples()),
-        recordedServices);
+        RecordedBuilds.listServiceBuilds(bundle, recordedServices));
   }
 
   Verdict rerunBundle(
       Bundle bundle,
       Configuration configuration,
       ReaderSource readers,
-      Set<String> recordedServices) {
+      List<DeployedBuild> recordedBuilds) {
     Declarations declarations = configuration.declarations().withFallback(getDeclarations(bundle));
     Function<Declarations, Verdict> rerun =
         applied ->
             requestVerdict(
-                new HostRequest.RerunBundle(bundle, applied, recordedServices),
+                new HostRequest.RerunBundle(bundle, applied, recordedBuilds),
                 configuration,
                 JobSources.of(readers));
     return bundle.proof().certificate() == null
@@ -139,6 +145,15 @@ public final class Sandbox implements AutoCloseable {
   /** Starts the host, also after a failed start. */
   void startHost(Configuration configuration) {
     ensureHost(configuration, Set.of());
+  }
+
+  /** Returns the builds that the replays since {@link #clearSelectedBuilds} have used. */
+  Set<SelectedBuild> getSelectedBuilds() {
+    return Set.copyOf(selectedBuilds);
+  }
+
+  void clearSelectedBuilds() {
+    selectedBuilds.clear();
   }
 
   /** Whether a signal from outside ended a process, so that the last verdict is not the race's. */
@@ -178,7 +193,9 @@ public final class Sandbox implements AutoCloseable {
   private Verdict requestVerdict(
       HostRequest request, Configuration configuration, JobSources sources) {
     try {
-      return Objects.requireNonNull(sendRequest(request, configuration, sources).verdict());
+      HostReply reply = sendRequest(request, configuration, sources);
+      selectedBuilds.addAll(reply.selectedBuilds());
+      return Objects.requireNonNull(reply.verdict());
     } catch (SandboxException e) {
       return e.toVerdict();
     }

@@ -1,6 +1,7 @@
 package io.raceproof.replay.worker;
 
 import io.raceproof.protocol.cluster.CollectorDirectory;
+import io.raceproof.protocol.cluster.DeployedBuild;
 import io.raceproof.protocol.cluster.ReplayInputs;
 import io.raceproof.protocol.cluster.ReplayJob;
 import io.raceproof.protocol.cluster.ReplayQueue;
@@ -21,6 +22,7 @@ import io.raceproof.replay.host.HostMessage;
 import io.raceproof.replay.host.RecordedBuilds;
 import io.raceproof.replay.proof.ProvenCauses;
 import io.raceproof.sandbox.archive.ArchiveCache;
+import io.raceproof.sandbox.build.SelectedBuild;
 import io.raceproof.sandbox.isolation.Isolation;
 import io.raceproof.sandbox.testbed.BuildFingerprints;
 import java.io.IOException;
@@ -208,6 +210,7 @@ public final class SandboxWorker implements AutoCloseable {
     Candidate candidate = leased.candidate;
     boolean slotReleased = false;
     try {
+      slot.clearSelectedBuilds();
       long settings = settingsFingerprint.getAsLong();
       Duration maxStaleness = configuration.get().declarations().maxStaleness();
       Predicate<Trace> obsolete = example -> job.isStoppedJob(example, maxStaleness);
@@ -232,7 +235,8 @@ public final class SandboxWorker implements AutoCloseable {
                   job.bundle(),
                   configuration.get(),
                   readers.addTo(job.bundle().proof().readerExamples()),
-                  Set.of());
+                  job.pinnedBuilds());
+      Set<SelectedBuild> selections = slot.getSelectedBuilds();
       slot.checkPulls();
       readers.checkLookups();
       if (!slots.isOpen(slot)) {
@@ -252,17 +256,24 @@ public final class SandboxWorker implements AutoCloseable {
         LOGGER.info("job {} will be repeated, because a build changed while it ran", job.jobId());
         return;
       }
-      Map<String, Long> ranFingerprints =
-          job.bundle() == null && verdict instanceof Verdict.Reproduced reproduced
-              ? new WorkerImages(options.images(), configuration.get().services())
-                  .updateFingerprints(fingerprints, builds, candidate, reproduced.proof())
-              : fingerprints;
+      List<DeployedBuild> pinnedBuilds = List.of();
+      List<String> startedServices = List.of();
+      if (job.bundle() != null) {
+        pinnedBuilds = job.pinnedBuilds();
+        startedServices = selections.stream().map(SelectedBuild::service).distinct().toList();
+      } else if (verdict instanceof Verdict.Reproduced reproduced) {
+        pinnedBuilds =
+            new WorkerImages(options.images(), configuration.get().services())
+                .listPinnedBuilds(candidate, reproduced.proof(), selections);
+      }
       ReplayInputs inputs =
           new ReplayInputs(
               settings,
               candidate.getBuildDigests(),
               readers.getConsultedReaders(),
-              ranFingerprints);
+              fingerprints,
+              pinnedBuilds,
+              startedServices);
       SchemaChanges changes =
           new SchemaChanges(
               collectors,

@@ -1,10 +1,12 @@
 package io.raceproof.replay.worker;
 
+import io.raceproof.protocol.cluster.DeployedBuild;
 import io.raceproof.protocol.config.ServiceEntry;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.image.BuildId;
 import io.raceproof.protocol.image.ImageEntry;
 import io.raceproof.protocol.image.ImageRequest;
 import io.raceproof.protocol.image.ImageStore;
@@ -12,18 +14,15 @@ import io.raceproof.protocol.io.PrivateFiles;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.replay.host.HostRequest;
 import io.raceproof.replay.host.RecordedBuilds;
-import io.raceproof.sandbox.testbed.BuildFingerprints;
+import io.raceproof.sandbox.build.SelectedBuild;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The images of one catalog, as a worker supplies them to its sandboxes. */
@@ -80,22 +79,38 @@ record WorkerImages(@Nullable ImageStore store, Map<String, ServiceEntry> catalo
   }
 
   /**
-   * Only a proof tells that a process ran an earlier image of its tag. The fingerprint then differs
-   * from the workers', so the report is rerun on the current image at once. A race between two
-   * images of one service is exempt, because no single image can show it.
+   * Lists the recorded builds of {@code candidate} that {@code proof} ran and that are not current.
    */
-  Map<String, Long> updateFingerprints(
-      Map<String, Long> fingerprints, BuildFingerprints builds, Candidate candidate, Proof proof) {
-    List<Origin> origins = new ArrayList<>(RecordedBuilds.listOrigins(candidate));
-    Map<String, ServiceEntry> entries = new HashMap<>(catalog);
-    entries.keySet().retainAll(proof.listServices());
-    entries.values().removeIf(entry -> entry.image() == null);
-    proof.liveServices().stream().collect(Collectors.groupingBy(Origin::service)).values().stream()
-        .filter(processes -> processes.stream().map(Origin::buildDigest).distinct().count() == 1)
-        .forEach(origins::addAll);
-    Map<String, Long> updated = new HashMap<>(fingerprints);
-    updated.putAll(extendFingerprints(builds.computeFingerprints(entries), origins));
-    return updated;
+  List<DeployedBuild> listPinnedBuilds(
+      Candidate candidate, Proof proof, Set<SelectedBuild> selections) {
+    return RecordedBuilds.listOrigins(candidate).stream()
+        .map(DeployedBuild::of)
+        .distinct()
+        .filter(build -> proof.listServices().contains(build.service()))
+        .filter(
+            build ->
+                selections.stream()
+                    .anyMatch(
+                        selected ->
+                            selected.service().equals(build.service())
+                                && selected.recorded().equals(BuildId.parse(build.buildDigest()))
+                                && !isCurrent(selected)))
+        .toList();
+  }
+
+  /** A failed lookup pins the build, so that no rerun on another one clears it. */
+  private boolean isCurrent(SelectedBuild selected) {
+    Optional<ImageEntry> entry = findEntry(selected.service());
+    if (store == null || entry.isEmpty()) {
+      return !selected.otherBuild();
+    }
+    try {
+      return store
+          .findCurrentDigest(selected.service(), entry.get().name())
+          .equals(Optional.ofNullable(selected.imageDigest()));
+    } catch (IOException failedLookup) {
+      return false;
+    }
   }
 
   private Optional<ImageEntry> findEntry(String service) {

@@ -61,7 +61,7 @@ class CandidateProverTest {
         TraceBuilder.createCandidate(new TraceBuilder(1, 0, 10), new TraceBuilder(2, 0, 10));
     Candidate truncated =
         new Candidate(whole.witness(), whole.traces(), List.of(), null, List.of("a delivery"))
-            .withBuildDigests(Map.of("shop", "new"));
+            .withBuildDigests(Map.of("shop", "new"), origin -> false);
     for (Verdict verdict :
         List.of(new Verdict.Refuted(""), new Verdict.Benign(""), new Verdict.Ordered(""))) {
       CandidateProver prover =

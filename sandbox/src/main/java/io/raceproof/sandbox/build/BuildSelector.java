@@ -3,6 +3,7 @@ package io.raceproof.sandbox.build;
 import io.raceproof.protocol.config.ServiceEntry;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.finding.SandboxException;
+import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.gate.AgentMessage;
 import io.raceproof.protocol.image.BuildId;
 import io.raceproof.protocol.image.ImageName;
@@ -27,7 +28,8 @@ import java.util.Set;
  * catalog's current build. Thread-safe.
  */
 public final class BuildSelector {
-  private static final BuildId CURRENT = new BuildId("", "");
+  /** Stands for the catalog's current build. */
+  public static final BuildId CURRENT = new BuildId("", "");
 
   private final Map<String, ServiceEntry> catalog;
   private final ImageSource images;
@@ -105,6 +107,41 @@ public final class BuildSelector {
     return selections.values().stream()
         .flatMap(build -> classPaths.getOrDefault(build, List.of()).stream())
         .toList();
+  }
+
+  public synchronized List<SelectedBuild> listSelections() {
+    List<SelectedBuild> selected = new ArrayList<>();
+    selections.forEach(
+        (choice, build) -> {
+          UnpackedImage image = build.image();
+          selected.add(
+              new SelectedBuild(
+                  choice.service,
+                  choice.recorded,
+                  image == null ? null : image.digest(),
+                  !build.entry().equals(catalog.get(choice.service))));
+        });
+    return selected;
+  }
+
+  /**
+   * Returns a doubt if this job asked for a recorded build that the catalog lacks, and ran another.
+   * An image's digest needs no check of its classes.
+   */
+  public synchronized Optional<Verdict.Inconclusive> findMissingBuild() {
+    return selections.entrySet().stream()
+        .filter(selection -> isDisproved(selection.getKey(), selection.getValue()))
+        .map(Map.Entry::getKey)
+        .filter(choice -> !ImageName.isDigest(choice.recorded.qualifier()))
+        .findFirst()
+        .map(
+            choice ->
+                new Verdict.Inconclusive(
+                    "The catalog has no build of "
+                        + choice.service
+                        + " with the recorded digest "
+                        + choice.recorded.format(),
+                    "add that build to `services." + choice.service + ".other_builds`"));
   }
 
   /** A second instance that a replay adds has another id, but its model's build. */

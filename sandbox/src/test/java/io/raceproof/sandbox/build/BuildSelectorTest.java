@@ -34,6 +34,17 @@ class BuildSelectorTest {
   @Test
   void unknownClassesEndOnTheCurrentBuild() {
     assertThat(startProcess("unknown")).containsExactly("new");
+    assertThat(selector.findMissingBuild()).isPresent();
+  }
+
+  @Test
+  void selectionTellsAnotherBuildFromTheEntrysOwn() {
+    startProcess("old");
+    assertThat(selector.listSelections()).map(SelectedBuild::otherBuild).containsExactly(true);
+    assertThat(selector.findMissingBuild()).isEmpty();
+
+    startProcess("new");
+    assertThat(selector.listSelections()).map(SelectedBuild::otherBuild).containsExactly(false);
   }
 
   /** Each build's class digest equals its command. */

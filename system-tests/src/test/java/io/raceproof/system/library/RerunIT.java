@@ -56,6 +56,7 @@ class RerunIT extends ScenarioContract {
 
     assertThat(rerunBundle(wallet, "decrement")).isEqualTo(3);
     assertThat(rerunBundle(wallet, "decrement-checked")).isZero();
+    assertThat(rerunBundle(wallet, "decrement-checked", "--recorded")).isEqualTo(3);
     assertThat(rerunBundle(sale, "unchanged")).isEqualTo(1);
     Map<String, Integer> expected =
         Map.of(
@@ -125,9 +126,14 @@ class RerunIT extends ScenarioContract {
 
   /** The configuration lacks the declaration that names the coupon's harm. */
   private int rerunBundle(Path bundle, String build) throws IOException {
+    return rerunBundle(bundle, build, "--recorded=false");
+  }
+
+  private int rerunBundle(Path bundle, String build, String option) throws IOException {
     return getExitStatus(
         "replay",
         bundle,
+        option,
         "--config="
             + writeConfiguration(
                 build,

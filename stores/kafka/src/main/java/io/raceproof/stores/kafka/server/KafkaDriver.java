@@ -83,6 +83,11 @@ public final class KafkaDriver implements BrokerDriver {
     if (records.size() != 1 || previous.records().size() != 1) {
       return Optional.empty();
     }
+    Bytes key = records.get(0).key();
+    if (key != null && key.equals(previous.records().get(0).key())) {
+      // Production's partitioner has separated equal keys, and the sandbox runs no partitioner.
+      return Optional.empty();
+    }
     KafkaRecord.Position position = previous.records().get(0).position();
     KafkaRecord moved =
         records
