@@ -85,14 +85,17 @@ public final class RerunScenarios {
   }
 
   private static void debitWallet(Jedis redis, String key) throws InterruptedException {
+    // The recorded build does not test this word, so minimization replaces it.
+    String funding = redis.get("funding:" + key);
     long balance = Long.parseLong(redis.get(key));
-    if (balance < DEBIT_AMOUNT) {
+    if (balance < DEBIT_AMOUNT || (BUILD.endsWith("-only-voucher") && !funding.equals("voucher"))) {
       throw new ScenarioServer.Refusal();
     }
     Thread.sleep(WORK_MILLIS);
-    if (!BUILD.startsWith("decrement")) {
+    if (!BUILD.startsWith("decrement")
+        || (BUILD.endsWith("-unless-voucher") && funding.equals("voucher"))) {
       redis.set(key, Long.toString(balance - DEBIT_AMOUNT));
-    } else if (redis.decrBy(key, DEBIT_AMOUNT) < 0 && BUILD.equals("decrement-checked")) {
+    } else if (redis.decrBy(key, DEBIT_AMOUNT) < 0 && BUILD.startsWith("decrement-checked")) {
       redis.incrBy(key, DEBIT_AMOUNT);
       throw new ScenarioServer.Refusal();
     }
@@ -152,6 +155,7 @@ public final class RerunScenarios {
       case "lock-of-pod" -> ":" + Objects.hashCode(System.getenv("POD_NAME"));
       case "lock-of-slot" -> ":" + System.getenv("SLOT");
       case "lock-in-namespace" -> ":" + System.getenv("LOCK_NAMESPACE");
+      case "lock-of-second" -> ":" + System.currentTimeMillis() / 1000;
       default -> "";
     };
   }

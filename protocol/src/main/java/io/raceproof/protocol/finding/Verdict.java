@@ -1,5 +1,6 @@
 package io.raceproof.protocol.finding;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.raceproof.protocol.witness.Candidate;
@@ -21,6 +22,11 @@ public sealed interface Verdict {
   /** Whether the verdict asserts that the witness does no harm. */
   default boolean dismissesWitness() {
     return !(this instanceof Reproduced || this instanceof Inconclusive);
+  }
+
+  /** Whether this dismisses the witness, or would if the runs had repeated the recorded work. */
+  default boolean showsNoHarm() {
+    return dismissesWitness() || (this instanceof Inconclusive doubt && doubt.lacksOnlyWork());
   }
 
   /** Returns the harm's summary, or the reason and any remedy. */
@@ -70,19 +76,34 @@ public sealed interface Verdict {
    * @param remedy the configuration line or action that would decide it
    * @param missingOperation what the recording lacks, if that is the reason
    * @param failedCondition why the checker rejected a proof, if that is the reason
+   * @param lacksOnlyWork whether no run did harm or left a doubt, but none repeated the recorded
+   *     work
    */
   record Inconclusive(
       String reason,
       String remedy,
       @Nullable OperationQuery missingOperation,
-      @Nullable ProofCondition failedCondition)
+      @Nullable ProofCondition failedCondition,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean lacksOnlyWork)
       implements Verdict {
+    public Inconclusive(
+        String reason,
+        String remedy,
+        @Nullable OperationQuery missingOperation,
+        @Nullable ProofCondition failedCondition) {
+      this(reason, remedy, missingOperation, failedCondition, false);
+    }
+
     public Inconclusive(String reason, String remedy, @Nullable OperationQuery missingOperation) {
       this(reason, remedy, missingOperation, null);
     }
 
     public Inconclusive(String reason, String remedy) {
       this(reason, remedy, null);
+    }
+
+    public Inconclusive markLackingWork() {
+      return new Inconclusive(reason, remedy, missingOperation, failedCondition, true);
     }
   }
 }

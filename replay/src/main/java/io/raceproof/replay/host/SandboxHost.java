@@ -10,8 +10,11 @@ import io.raceproof.protocol.io.Timeline;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.ReaderSource;
+import io.raceproof.replay.minimize.GuessingRerun;
 import io.raceproof.replay.minimize.MinimizingProver;
+import io.raceproof.replay.minimize.ProofInput;
 import io.raceproof.replay.minimize.RawVerdict;
+import io.raceproof.replay.minimize.TokenGuesses;
 import io.raceproof.replay.proof.DismissalStore;
 import io.raceproof.replay.proof.ProvenCauses;
 import io.raceproof.replay.proof.Prover;
@@ -44,6 +47,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executors;
@@ -82,6 +86,9 @@ public final class SandboxHost {
   /** Knows the secrets of the current job. */
   private volatile OutputRedactor redactor;
 
+  /** Is present during a rerun. */
+  private volatile Optional<TokenGuesses> guesses = Optional.empty();
+
   private SandboxHost(TestbedSettings settings, WorkerQueries worker) throws IOException {
     this.worker = worker;
     imageLocks = new ImageLocks(worker);
@@ -116,6 +123,7 @@ public final class SandboxHost {
     reader.setUncaughtExceptionHandler(SandboxHost::exitWithFailure);
     reader.start();
     SandboxHost host = new SandboxHost(settings, new WorkerQueries(pipe, requests));
+    host.observeRuns();
     host.redactOutput();
     pipe.writeMessage(host.createReply(null, null));
     var unused =
@@ -141,9 +149,19 @@ public final class SandboxHost {
     }
   }
 
+  private void observeRuns() {
+    testbed.setEventListener(
+        event -> {
+          redactor.scanEvent(event);
+          guesses.ifPresent(found -> found.addEvent(event));
+        });
+    testbed.setComparisonListener(
+        comparison -> guesses.ifPresent(found -> found.addComparison(comparison)));
+  }
+
   /** Loggers and stack traces print each line through the overridden method. */
   private void redactOutput() {
-    testbed.setEventListener(event -> redactor.scanEvent(event));
+
     System.setErr(
         new PrintStream(System.err, true, StandardCharsets.UTF_8) {
           @Override
@@ -183,24 +201,7 @@ public final class SandboxHost {
           null);
     }
     if (request instanceof HostRequest.RerunBundle rerun) {
-      Bundle bundle = rerun.bundle();
-      Verdict verdict =
-          replayCandidate(
-              bundle.candidate(),
-              (candidate, readers) ->
-                  new Prover(
-                          testbed,
-                          stores,
-                          rerun.declarations(),
-                          ProvenCauses.NONE,
-                          readers,
-                          DismissalStore.NONE)
-                      .rerunBundle(bundle.withCandidate(candidate)));
-      return createReply(
-          verdict instanceof Verdict.Reproduced
-              ? verdict
-              : builds.findMissingBuild().map(Verdict.class::cast).orElse(verdict),
-          null);
+      return createReply(rerunBundle(rerun), null);
     }
     if (request instanceof HostRequest.ReplaceBuilds replacement) {
       return createReply(replaceBuilds(replacement), null);
@@ -212,6 +213,39 @@ public final class SandboxHost {
     ServiceCheck check = testbed.checkService(((HostRequest.CheckService) request).service());
     redactor.scanText(check.detail() + " " + check.unansweredCalls());
     return createReply(null, redactor.maskRecord(check, ServiceCheck.class));
+  }
+
+  private Verdict rerunBundle(HostRequest.RerunBundle rerun) {
+    Bundle bundle = rerun.bundle();
+    Verdict verdict =
+        replayCandidate(
+            bundle.candidate(),
+            (minimized, readers) -> {
+              TokenGuesses found =
+                  new TokenGuesses(
+                      new ProofInput(minimized, bundle.proof().readerExamples()),
+                      bundle.proof().diagnosis().resources());
+              guesses = Optional.of(found);
+              try {
+                return new GuessingRerun(
+                        found,
+                        candidate ->
+                            new Prover(
+                                    testbed,
+                                    stores,
+                                    rerun.declarations(),
+                                    ProvenCauses.NONE,
+                                    readers,
+                                    DismissalStore.NONE)
+                                .rerunBundle(bundle.withCandidate(candidate)))
+                    .decideVerdict(minimized);
+              } finally {
+                guesses = Optional.empty();
+              }
+            });
+    return verdict instanceof Verdict.Reproduced
+        ? verdict
+        : builds.findMissingBuild().map(Verdict.class::cast).orElse(verdict);
   }
 
   private Verdict completeVerdict(Candidate candidate, RawVerdict raw) {

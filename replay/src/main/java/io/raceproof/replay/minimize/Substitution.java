@@ -18,19 +18,22 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 
-/** Replaces a set of words by their tokens throughout a proof's input. Not thread-safe. */
+/** Replaces words, by default by their tokens, throughout a proof's input. Not thread-safe. */
 final class Substitution implements ValueRewriter, WordRewriter.Words {
-  private final Tokenizer tokenizer;
-  private final Set<String> foldedWords;
-  private final Map<String, String> tokensByWord = new HashMap<>();
+  private final UnaryOperator<String> replacement;
+  private final Map<String, String> replacementsByWord = new HashMap<>();
   private final WordRewriter rewriter = new WordRewriter(this);
 
   /** An original's digest would no longer match its value, and would confirm a guess of it. */
   private final Map<ValueSummary, ValueSummary> summaries = new HashMap<>();
 
   Substitution(Tokenizer tokenizer, Set<String> foldedWords) {
-    this.tokenizer = tokenizer;
-    this.foldedWords = foldedWords;
+    this(word -> foldedWords.contains(Ascii.foldCase(word)) ? createToken(tokenizer, word) : word);
+  }
+
+  /** {@code replacement} receives every word. */
+  Substitution(UnaryOperator<String> replacement) {
+    this.replacement = replacement;
   }
 
   static String createToken(Tokenizer tokenizer, String word) {
@@ -104,9 +107,7 @@ final class Substitution implements ValueRewriter, WordRewriter.Words {
 
   @Override
   public String rewriteWord(String name, String word, Rank rank) {
-    return foldedWords.contains(Ascii.foldCase(word))
-        ? tokensByWord.computeIfAbsent(word, unused -> createToken(tokenizer, word))
-        : word;
+    return replacementsByWord.computeIfAbsent(word, replacement);
   }
 
   @Override

@@ -109,6 +109,19 @@ final class Vocabulary {
         .toList();
   }
 
+  /**
+   * Returns the case-folded data words that {@code originals}, from {@link #listOriginals}, omits.
+   */
+  Set<String> collectTokens(List<String> originals) {
+    Set<String> tokens = new HashSet<>(firstOccurrences.keySet());
+    tokens.removeAll(syntaxWords);
+    for (String original : originals) {
+      String word = original.substring(original.lastIndexOf(' ') + 1);
+      tokens.remove(Ascii.foldCase(new String(word.getBytes(UTF_8), ISO_8859_1)));
+    }
+    return tokens;
+  }
+
   /** A hash field's name may itself be data. */
   private static String describeName(String name, Set<String> replacedWords) {
     boolean data =

@@ -5,11 +5,11 @@ import io.raceproof.protocol.finding.Verdict;
 /**
  * A search from a state that production did not show proves nothing, and can only raise a doubt.
  */
-final class Assumptions {
+public final class Assumptions {
   private Assumptions() {}
 
   /** Starts the reason of {@code verdict} with {@code assumption}, and keeps its remedy if any. */
-  static Verdict createDoubt(String assumption, Verdict verdict, String defaultRemedy) {
+  public static Verdict createDoubt(String assumption, Verdict verdict, String defaultRemedy) {
     Verdict.Inconclusive doubt =
         verdict instanceof Verdict.Inconclusive undecided
             ? undecided

@@ -100,7 +100,7 @@ final class Clearance {
     if (gap.isPresent()) {
       checkFreshProcesses();
       coverageGap = true;
-      return gap.get();
+      return gap.get().markLackingWork();
     }
     if (benign != null) {
       return benign;

@@ -25,13 +25,19 @@ record InstanceIdentity(Map<String, String> settings) {
           "(.*_)?(PREFIX|SUFFIX|NAMESPACE|KEY|ENV|ENVIRONMENT|STAGE|PROFILES?_ACTIVE|TENANT"
               + "|(APP|APPLICATION|SERVICE|LOCK)(_NAME)?)");
 
+  /** Unlike a service's name, an index or an address, {@code shop-0} is in no setting by chance. */
+  private static final Pattern DISTINCTIVE_NAME = Pattern.compile("[a-z][\\w.-]*-\\d+");
+
   /** A platform sets these, so a catalog may well lack them. */
   private static final List<String> PLATFORM_VARIABLES =
       List.of("HOSTNAME", "POD_NAME", "MY_POD_NAME", "INSTANCE_ID");
 
   private static final String PLATFORM_VALUE = "replica-1";
 
-  /** Returns other values for the settings whose names say that they identify an instance. */
+  /**
+   * Returns other values for the settings whose names say that they identify an instance, and for
+   * those that contain such an instance's name.
+   */
   Map<String, String> varyNamedSettings() {
     Map<String, String> varied = new TreeMap<>();
     PLATFORM_VARIABLES.forEach(name -> varied.put(name, PLATFORM_VALUE));
@@ -41,6 +47,17 @@ record InstanceIdentity(Map<String, String> settings) {
             varied.put(name, varyValue(value));
           }
         });
+    for (String name : List.copyOf(varied.keySet())) {
+      String instanceName = settings.getOrDefault(name, "");
+      if (DISTINCTIVE_NAME.matcher(instanceName).matches()) {
+        settings.forEach(
+            (other, value) -> {
+              if (containsValue(value, instanceName)) {
+                varied.putIfAbsent(other, value.replace(instanceName, varyValue(instanceName)));
+              }
+            });
+      }
+    }
     return varied;
   }
 

@@ -138,7 +138,22 @@ public final class Prover {
             .applyTo(candidate)
             .map(moved -> prove(moved, bundle.proof(), withThirdActor))
             .orElse(verdict)
-        : findDoubtOnReplicas(bundle, candidate, verdict, withThirdActor).orElse(verdict);
+        : findDoubtOnReplicas(bundle, candidate, verdict, withThirdActor)
+            .or(() -> findDoubtOnClocks(bundle, candidate, verdict, withThirdActor))
+            .orElse(verdict);
+  }
+
+  private Optional<Verdict> findDoubtOnClocks(
+      Bundle bundle, Candidate candidate, Verdict verdict, boolean withThirdActor) {
+    if (!verdict.dismissesWitness()) {
+      return Optional.empty();
+    }
+    return new Planner(candidate, declarations, testbed::canStartService)
+        .planPair()
+        .flatMap(
+            pair ->
+                new ClockBoundary(testbed, stores)
+                    .findDoubt(pair, () -> prove(candidate, bundle.proof(), withThirdActor)));
   }
 
   private Optional<Verdict> findDoubtOnReplicas(

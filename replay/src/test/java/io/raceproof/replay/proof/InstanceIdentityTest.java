@@ -27,6 +27,27 @@ class InstanceIdentityTest {
   }
 
   @Test
+  void variesASettingThatContainsThePodsName() {
+    InstanceIdentity derived =
+        new InstanceIdentity(
+            Map.of(
+                "POD_NAME",
+                "shop-0",
+                "OWNER",
+                "lock/shop-0",
+                "POD_INDEX",
+                "0",
+                "DATABASE",
+                "0",
+                "APP",
+                "shop"));
+
+    assertThat(derived.varyNamedSettings())
+        .containsEntry("OWNER", "lock/shop-2")
+        .doesNotContainKeys("DATABASE", "APP");
+  }
+
+  @Test
   void variesAnUnknownSettingThatOnlyTheNewBuildSends() {
     assertThat(identity.varySentSettings("SET locks:eu:card:18:8080 1 NX", "GET eu:card:18"))
         .isEqualTo(Map.of("PORT", "8082"));

@@ -69,6 +69,8 @@ public final class LocalTestbed implements Testbed {
   private volatile RunState run;
 
   private Consumer<Event> eventListener = event -> {};
+  private Consumer<Comparison> comparisonListener = comparison -> {};
+  private Map<Long, Duration> clockOffsets = Map.of();
 
   public LocalTestbed(
       TestbedSettings settings, StoreSet stores, ReaderSource startupCalls, BuildSelector builds)
@@ -207,6 +209,11 @@ public final class LocalTestbed implements Testbed {
   }
 
   @Override
+  public void setClockOffsets(Map<Long, Duration> offsetsByTrace) {
+    clockOffsets = Map.copyOf(offsetsByTrace);
+  }
+
+  @Override
   public Optional<String> findService(String target) {
     return directory
         .findCertainService(target)
@@ -332,6 +339,7 @@ public final class LocalTestbed implements Testbed {
     operationGates.clear();
     runCount++;
     run = new RunState(recordedTraces, perturbation, waits::allocateGateId, stores);
+    run.getValues().setClockOffsets(clockOffsets);
     for (Origin origin : origins) {
       ServiceProcess process = pool.getProcess(origin);
       process.requireAlive();
@@ -404,6 +412,11 @@ public final class LocalTestbed implements Testbed {
   /** {@code listener} receives each waiting and each completed operation, perhaps repeatedly. */
   public void setEventListener(Consumer<Event> listener) {
     eventListener = listener;
+  }
+
+  /** {@code listener} receives the comparisons of each run when it ends. */
+  public void setComparisonListener(Consumer<Comparison> listener) {
+    comparisonListener = listener;
   }
 
   @Override
@@ -484,6 +497,7 @@ public final class LocalTestbed implements Testbed {
     if (!run.hasEntries()) {
       return;
     }
+    run.listComparisons().forEach(comparisonListener);
     stepper.finishRun().forEach(ServiceProcess::kill);
     run.listCalls().forEach(call -> call.fail(Completion.FAILED));
     operationGates.clear();

@@ -39,6 +39,12 @@ public interface Testbed {
   void overrideSettings(Map<Origin, Map<String, String>> settingsByOrigin);
 
   /**
+   * From the next run, adds these offsets to the wall clock readings of recorded traces, by trace
+   * id.
+   */
+  void setClockOffsets(Map<Long, Duration> offsetsByTrace);
+
+  /**
    * Returns the catalog service at {@code target}, a {@code host:port}, if the address tells. It
    * may start the services whose entries have no port, which fails the calls that wait, so the run
    * must not continue.

@@ -33,6 +33,7 @@ final class ValueSupplier {
   private final Map<EventId, Event> recordedEntries = new HashMap<>();
 
   private final Map<Long, Long> sleptNanosByTrace = new HashMap<>();
+  private Map<Long, Duration> clockOffsets = Map.of();
 
   ValueSupplier(List<Trace> recordedTraces, Perturbation perturbation) {
     this.perturbation = perturbation;
@@ -60,6 +61,11 @@ final class ValueSupplier {
     recordedEntries.put(taskId, recordedEntry);
   }
 
+  /** See {@link Testbed#setClockOffsets}. */
+  synchronized void setClockOffsets(Map<Long, Duration> offsetsByTrace) {
+    clockOffsets = offsetsByTrace;
+  }
+
   /** Advances the clocks of the tasks that start later in the trace. */
   synchronized void addSleep(long traceId, Duration duration) {
     sleptNanosByTrace.merge(traceId, duration.toNanos(), Long::sum);
@@ -79,15 +85,28 @@ final class ValueSupplier {
             unusedValues.remove(new EventId(entry.position().traceId(), recordedPath));
         long epochNanos =
             getStartNanos(entry) + sleptNanosByTrace.getOrDefault(query.traceId(), 0L);
+        long offsetNanos =
+            clockOffsets.getOrDefault(entry.position().traceId(), Duration.ZERO).toNanos();
         return Optional.of(
             new TaskValues(
-                epochNanos,
+                epochNanos + offsetNanos,
                 epochNanos + estimateMonotonicOffset(entry.origin()),
-                values == null ? List.of() : values,
+                values == null ? List.of() : shiftReadings(values, offsetNanos),
                 perturbation));
       }
     }
     return Optional.empty();
+  }
+
+  private static List<ConsumedValue> shiftReadings(List<ConsumedValue> values, long offsetNanos) {
+    return values.stream()
+        .map(
+            value ->
+                value.source() == ConsumedValue.Source.EPOCH_NANOS
+                    ? new ConsumedValue(
+                        value.source(), value.callerHash(), value.value() + offsetNanos)
+                    : value)
+        .toList();
   }
 
   /** Keeps derived monotonic readings comparable with those that {@code origin} recorded. */

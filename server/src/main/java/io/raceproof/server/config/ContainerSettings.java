@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -148,10 +149,29 @@ final class ContainerSettings {
         .map(readData(kind, reference.findText("name").orElse(""))::get);
   }
 
+  /**
+   * A rerun varies the values that differ between pods, and needs them to be neither empty nor the
+   * workload's name.
+   */
   private String readPodField(String path) {
+    String podName = KubernetesObjects.getName(scope.workload) + "-0";
     Matcher metadata = METADATA_FIELD.matcher(path);
     if (metadata.matches()) {
-      return scope.pod.findText("metadata", metadata.group(1), metadata.group(2)).orElse("");
+      return scope
+          .pod
+          .findText("metadata", metadata.group(1), metadata.group(2))
+          .orElseGet(
+              () ->
+                  switch (metadata.group(2)) {
+                    case "apps.kubernetes.io/pod-index",
+                        "batch.kubernetes.io/job-completion-index" ->
+                        "0";
+                    case "statefulset.kubernetes.io/pod-name" -> podName;
+                    default -> "";
+                  });
+    }
+    if (Set.of("metadata.name", "metadata.uid", "spec.nodeName").contains(path)) {
+      return podName;
     }
     if (path.equals("metadata.namespace")) {
       return scope.workload.findText("metadata", "namespace").orElse("default");

@@ -42,6 +42,8 @@ class CatalogFilesTest {
                 volumeMounts: [{name: settings, mountPath: /config/}, {name: agents, mountPath: /agents}]
                 env:
                   - {name: OTEL_SERVICE_NAME, value: orders}
+                  - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+                  - {name: POD_INDEX, valueFrom: {fieldRef: {fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']"}}}
                   - {name: JAVA_TOOL_OPTIONS, value: "-javaagent:/agents/a.jar=x -javaagent:/app/b.jar"}
                   - {name: LEVEL, valueFrom: {configMapKeyRef: {name: settings, key: LEVEL}}}
                   - {name: PASSWORD, valueFrom: {secretKeyRef: {name: database, key: password}}}
@@ -75,6 +77,8 @@ class CatalogFilesTest {
     assertThat(orders.command()).containsExactly("--level=010");
     assertThat(orders.env())
         .containsEntry("JAVA_TOOL_OPTIONS", " -javaagent:/app/b.jar")
+        .containsEntry("POD_NAME", "orders-v1-0")
+        .containsEntry("POD_INDEX", "0")
         .containsEntry("PASSWORD", ContainerSettings.SECRET_PLACEHOLDER);
     assertThat(orders.port()).isEqualTo(8080);
     assertThat(services.values())

@@ -39,6 +39,7 @@ class RerunIT extends ScenarioContract {
           id++) {
         redis.set("sale:" + id, Integer.toString(RerunScenarios.INITIAL_STOCK));
         redis.set("wallet:" + id, Integer.toString(RerunScenarios.INITIAL_BALANCE));
+        redis.set("funding:wallet:" + id, "voucher");
       }
     }
     startService(writeConfiguration("cluster", Map.of(), List.of("coupon:*:credit", "wallet:*")));
@@ -57,6 +58,8 @@ class RerunIT extends ScenarioContract {
     assertThat(rerunBundle(wallet, "decrement")).isEqualTo(3);
     assertThat(rerunBundle(wallet, "decrement-checked")).isZero();
     assertThat(rerunBundle(wallet, "decrement-checked", "--recorded")).isEqualTo(3);
+    assertThat(rerunBundle(wallet, "decrement-checked-unless-voucher")).isIn(1, 3);
+    assertThat(rerunBundle(wallet, "decrement-checked-only-voucher")).isZero();
     assertThat(rerunBundle(sale, "unchanged")).isEqualTo(1);
     Map<String, Integer> expected =
         Map.of(
@@ -89,6 +92,7 @@ class RerunIT extends ScenarioContract {
     assertThat(actual).isEqualTo(expected);
     assertThat(rerunBundle(coupon, "timed-wait")).as("timed-wait").isEqualTo(3);
     assertThat(rerunBundle(coupon, "lock-unless-exempt")).isEqualTo(3);
+    assertThat(rerunBundle(coupon, "lock-of-second")).isIn(1, 3);
     assertThat(List.of(rerunBundle(sale, "unchecked"), rerunBundle(coupon, "unchecked")))
         .containsOnly(3);
     checkSecondInstance(coupon);

@@ -1,0 +1,10 @@
+# A rerun gave both requests one clock and one pod name
+
+- **Found:** by the model testers of verdicts and rollouts. An idempotency key `ORDER-SECONDS`, and a lock named after `-Dnode.id=$(POD_NAME)` or a StatefulSet's index, counted as fixes.
+- **Cause:** New clock readings derive from the recorded start, which two racing requests share to the second. `catalog import` expanded `$(POD_NAME)` to the workload's name and
+  imported the index as an empty text, and options inside a variable were no settings.
+- **Fix:** A harmless rerun is repeated with a minute's start between the requests, if a call or key depends on the clock. The import names the pod `WORKLOAD-0` with index 0,
+  and the second instance varies embedded options and each setting that contains that name.
+- **Rejected:** The start of a day would expose coarser keys, but would also expire recorded sessions and offers.
+- **Cost:** Two more runs in each harmless rerun, and a second search if they differ. An imported entry has another `POD_NAME`.
+- **Tests:** `RerunIT` with `lock-of-second`, `ServiceSettingsTest`, `InstanceIdentityTest`, `CatalogFilesTest`.

@@ -1,0 +1,110 @@
+package io.raceproof.replay.proof;
+
+import io.raceproof.protocol.event.Access;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.Position;
+import io.raceproof.protocol.finding.SandboxException;
+import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.replay.plan.ReplayPlan;
+import io.raceproof.replay.schedule.LiveSetGrewException;
+import io.raceproof.replay.schedule.RunContext;
+import io.raceproof.sandbox.testbed.Testbed;
+import io.raceproof.stores.api.StoreSet;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/**
+ * Repeats a harmless rerun with the start of a minute between the two actors' clock readings. The
+ * recorded requests mostly share a second, so an idempotency key or a lock that is named after the
+ * time guards only them. Production did not show these readings, so a harm is only a doubt.
+ */
+record ClockBoundary(Testbed testbed, StoreSet stores) {
+  private static final Duration MARGIN = Duration.ofMillis(50);
+
+  /** Searches only if a call or key of the later actor depends on its clock. */
+  Optional<Verdict> findDoubt(ReplayPlan pair, Supplier<Verdict> rerun) {
+    Map<Long, Duration> offsets = computeOffsets(pair);
+    if (offsets.isEmpty()) {
+      return Optional.empty();
+    }
+    Optional<List<Object>> unshifted = listCallsAndKeys(pair);
+    testbed.setClockOffsets(offsets);
+    try {
+      if (unshifted.isPresent() && unshifted.equals(listCallsAndKeys(pair))) {
+        return Optional.empty();
+      }
+      Verdict verdict = rerun.get();
+      return verdict.showsNoHarm()
+          ? Optional.empty()
+          : Optional.of(
+              Assumptions.createDoubt(
+                  "The harm is gone only at the recorded times. If a minute begins between the two requests: ",
+                  verdict,
+                  "derive the idempotency key or the lock's name from the request alone, without the current time"));
+    } finally {
+      testbed.setClockOffsets(Map.of());
+    }
+  }
+
+  /** Returns no offsets unless each actor has its own traces. */
+  private static Map<Long, Duration> computeOffsets(ReplayPlan pair) {
+    List<Position> earlier = listPositions(pair, 0);
+    List<Position> later = listPositions(pair, 1);
+    Instant end = toInstant(earlier.stream().mapToLong(Position::endMicros).max().orElse(0));
+    Instant start = toInstant(later.stream().mapToLong(Position::startMicros).min().orElse(0));
+    Instant boundary =
+        Collections.max(List.of(start, end)).plusSeconds(61).truncatedTo(ChronoUnit.MINUTES);
+    Map<Long, Duration> offsets = new HashMap<>();
+    earlier.forEach(
+        position -> offsets.put(position.traceId(), Duration.between(end, boundary).minus(MARGIN)));
+    if (later.stream().anyMatch(position -> offsets.containsKey(position.traceId()))) {
+      return Map.of();
+    }
+    later.forEach(
+        position ->
+            offsets.put(position.traceId(), Duration.between(start, boundary).plus(MARGIN)));
+    return offsets;
+  }
+
+  /** Returns empty if the later actor cannot run alone on the recorded state. */
+  private Optional<List<Object>> listCallsAndKeys(ReplayPlan pair) {
+    try {
+      RunContext context = RunContext.start(testbed, stores, pair, /* recordedBuild= */ false);
+      return Runner.executeProbe(context.withSeed(context.seed()), ProcessReuse.WARM, List.of(1))
+          .filter(result -> result.doubt() == null)
+          .map(
+              result ->
+                  result
+                      .run()
+                      .streamEvents()
+                      .<Object>map(
+                          event ->
+                              event.kind() == EventKind.CALL
+                                  ? event.operation().request()
+                                  : event.accesses().stream().map(Access::resource).toList())
+                      .toList());
+    } catch (SandboxException | LiveSetGrewException e) {
+      return Optional.empty();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static List<Position> listPositions(ReplayPlan pair, int actor) {
+    return pair.eventsByActor().get(actor).stream().map(Event::position).toList();
+  }
+
+  private static Instant toInstant(long micros) {
+    return Instant.EPOCH.plus(micros, ChronoUnit.MICROS);
+  }
+}
