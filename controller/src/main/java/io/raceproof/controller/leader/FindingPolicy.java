@@ -23,6 +23,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -113,6 +114,20 @@ record FindingPolicy(
                 inherited ->
                     inherited.decision() != Decision.BUG
                         || !isClosed(inherited.outcomeKey(), report.getGroupId()));
+  }
+
+  List<String> listAcceptedOutcomeIds() {
+    return Stream.concat(
+            configuration.decisions().values().stream(), decisions.listDecisions().stream())
+        .map(OutcomeDecision::outcomeKey)
+        .filter(
+            key ->
+                findDecision(key)
+                    .filter(found -> found.decision() == Decision.ACCEPTABLE)
+                    .isPresent())
+        .map(OutcomeKey::getId)
+        .distinct()
+        .toList();
   }
 
   private Optional<OutcomeDecision> findDecision(OutcomeKey key) {

@@ -34,6 +34,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,6 +67,8 @@ final class LeaseService implements ReplayQueue {
       Map<String, String> deployedDigests,
       List<DeployedBuild> pinnedBuilds,
       List<Long> reportedProofs,
+      Map<Long, Integer> sharedLengthLimits,
+      List<String> acceptedOutcomeIds,
       Map<String, Duration> downtimes,
       boolean acceptsAnomalies,
       List<LaterCalls> laterCalls) {
@@ -81,6 +84,8 @@ final class LeaseService implements ReplayQueue {
           state.getSignatures().isRetry(job) ? state.getRoster().getDeployedDigests() : Map.of(),
           listPinnedBuilds(state, job),
           listReportedProofs(state, job),
+          getSharedLengthLimits(state, job),
+          job.priority() == Priority.RERUN ? policy.listAcceptedOutcomeIds() : List.of(),
           downtimes,
           state.hasFormat(4),
           state.getLaterCalls().getResults(job.witness()));
@@ -94,6 +99,8 @@ final class LeaseService implements ReplayQueue {
           deployedDigests,
           pinnedBuilds,
           reportedProofs,
+          sharedLengthLimits,
+          acceptedOutcomeIds,
           downtimes,
           acceptsAnomalies,
           laterCalls);
@@ -334,10 +341,25 @@ final class LeaseService implements ReplayQueue {
   }
 
   private static List<Long> listReportedProofs(ControllerState state, Job job) {
-    return state.getReports().listReports().stream()
-        .filter(report -> !Collections.disjoint(report.getProof().services(), job.services()))
+    return streamRelatedReports(state, job)
         .flatMap(report -> report.listRedundantProofs().stream())
         .toList();
+  }
+
+  private static Map<Long, Integer> getSharedLengthLimits(ControllerState state, Job job) {
+    Map<Long, Integer> limits = new HashMap<>();
+    streamRelatedReports(state, job)
+        .forEach(
+            report ->
+                report
+                    .findReplaceableProof()
+                    .ifPresent(hash -> limits.put(hash, report.getSharedLengthLimit())));
+    return limits;
+  }
+
+  private static Stream<Report> streamRelatedReports(ControllerState state, Job job) {
+    return state.getReports().listReports().stream()
+        .filter(report -> !Collections.disjoint(report.getProof().services(), job.services()));
   }
 
   void runMaintenance() {

@@ -69,6 +69,14 @@ public final class Report {
   @JsonInclude(JsonInclude.Include.NON_EMPTY)
   private List<DeployedBuild> pinnedBuilds = List.of();
 
+  /** The {@link ReplayInputs#sharedLength} of the shown proof. */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  private @Nullable Integer sharedLength;
+
+  /** The hash of the lines that the shown proof names. It is null if {@code sharedLength} is. */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  private @Nullable Long shownLinesHash;
+
   private Instant firstSeenAt;
   private Instant confirmedAt;
   private long occurrenceCount;
@@ -303,24 +311,56 @@ public final class Report {
 
   private List<Long> hashRedundantProofs(long knownLinesHash) {
     List<Long> hashes = new ArrayList<>();
-    Diagnosis shown = proof.diagnosis();
-    Assessment assessment = proof.assessment();
-    int minStrength = assessment == null ? proof.getStrength() : 0;
+    int minStrength = proof.assessment() == null ? proof.getStrength() : 0;
     for (int strength = minStrength; strength <= proof.getStrength(); strength++) {
       for (Severity severity : Severity.values()) {
         for (Evidence evidence : Evidence.values()) {
           if (!isStronger(strength, severity, evidence)) {
-            Diagnosis other =
-                new Diagnosis(shown.harm(), severity, "", List.of(), shown.rootCauses());
-            hashes.add(
-                other.hashProof(proof.endpoints(), evidence)
-                    + knownLinesHash
-                    + (assessment == null ? 0 : assessment.hashOutcome(strength)));
+            hashes.add(hashProof(strength, severity, evidence) + knownLinesHash);
           }
         }
       }
     }
     return List.copyOf(hashes);
+  }
+
+  private long hashProof(int strength, Severity severity, Evidence evidence) {
+    Diagnosis shown = proof.diagnosis();
+    Assessment assessment = proof.assessment();
+    return new Diagnosis(shown.harm(), severity, "", List.of(), shown.rootCauses())
+            .hashProof(proof.endpoints(), evidence)
+        + (assessment == null ? 0 : assessment.hashOutcome(strength));
+  }
+
+  /**
+   * Returns the one of {@link #listRedundantProofs} that is stored below {@link
+   * #getSharedLengthLimit}.
+   */
+  public Optional<Long> findReplaceableProof() {
+    return Optional.ofNullable(linesHash)
+        .map(lines -> hashProof(proof.getStrength(), getSeverity(), proof.evidence()) + lines);
+  }
+
+  /**
+   * An equally strong proof replaces the shown one if its requests are less alike, because a fix
+   * for two users also covers a double click. If the lines have moved, they may be equally alike.
+   */
+  public int getSharedLengthLimit() {
+    return sharedLength == null
+        ? 0
+        : sharedLength + (Objects.equals(shownLinesHash, linesHash) ? 0 : 1);
+  }
+
+  private boolean isReplacedBy(ProofSummary added, StateCommand.ConfirmJob command) {
+    Integer addedLength = command.inputs() == null ? null : command.inputs().sharedLength();
+    return addedLength != null
+        && addedLength < getSharedLengthLimit()
+        && command.proof().minimizedCandidate() != null
+        && hasSameLines(command)
+        && added.isProven() == proof.isProven()
+        && added.getStrength() == proof.getStrength()
+        && added.diagnosis().severity() == getSeverity()
+        && added.evidence() == proof.evidence();
   }
 
   public Collection<String> listContestedKeys() {
@@ -509,6 +549,7 @@ public final class Report {
         || (!hasBundle() && added.getStrength() >= proof.getStrength())
         || (isPreview() && added.witness().equals(proof.witness()))
         || added.equals(proof)
+        || isReplacedBy(added, command)
         || isStronger(added.getStrength(), added.diagnosis().severity(), added.evidence())) {
       if (!announced && !isProven() && added.isProven()) {
         confirmedAt = added.provenAt();
@@ -520,6 +561,8 @@ public final class Report {
       previewJobId = null;
       setBuilds(command.buildFingerprints(), command.inputs());
       linesHash = command.proof().linesHash();
+      sharedLength = command.inputs() == null ? null : command.inputs().sharedLength();
+      shownLinesHash = sharedLength == null ? null : linesHash;
       lateEvidence = "";
       markReproduced(added.provenAt());
     }

@@ -55,6 +55,7 @@ final class TestLeader implements Consensus {
   Map<String, Long> ranBuilds = Map.of();
   List<DeployedBuild> pinnedBuilds = List.of();
   List<String> startedServices = List.of();
+  Integer sharedLength;
   Map<String, Long> otherFingerprints = Map.of();
   ConsultedReaders readers = ConsultedReaders.NONE;
   LaterCallService.Searcher searcher = (candidate, maxStaleness, known, complete) -> List.of();
@@ -154,7 +155,8 @@ final class TestLeader implements Consensus {
                 readers,
                 ranBuilds,
                 pinnedBuilds,
-                startedServices));
+                startedServices,
+                sharedLength));
   }
 
   void replayWitness(Witness witness, Verdict verdict) throws IOException {

@@ -5,6 +5,7 @@ import io.raceproof.protocol.witness.ConsultedReaders;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a verdict rests on, besides its candidate.
@@ -16,6 +17,8 @@ import java.util.Objects;
  * @param pinnedBuilds the recorded builds that ran and are not the catalog's current ones, such as
  *     a canary's
  * @param startedServices for a rerun, every service that it ran, since a fix may call a further one
+ * @param sharedLength for a proof, the total length of the words that both its requests hold; null
+ *     if unknown
  */
 public record ReplayInputs(
     long settingsFingerprint,
@@ -23,7 +26,8 @@ public record ReplayInputs(
     ConsultedReaders readers,
     Map<String, Long> buildFingerprints,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<DeployedBuild> pinnedBuilds,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> startedServices) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> startedServices,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer sharedLength) {
   public static final ReplayInputs NONE =
       new ReplayInputs(0, Map.of(), ConsultedReaders.NONE, Map.of());
 
@@ -39,6 +43,6 @@ public record ReplayInputs(
       Map<String, String> buildDigests,
       ConsultedReaders readers,
       Map<String, Long> buildFingerprints) {
-    this(settingsFingerprint, buildDigests, readers, buildFingerprints, List.of(), List.of());
+    this(settingsFingerprint, buildDigests, readers, buildFingerprints, List.of(), List.of(), null);
   }
 }

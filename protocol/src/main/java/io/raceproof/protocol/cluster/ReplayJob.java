@@ -16,6 +16,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * @param pinnedBuilds builds that production still runs. An origin with one of them keeps it,
  *     whatever {@code bundle} and {@code deployedDigests} say
  * @param reportedProofs the hashes of the proofs that the controller would not store again
+ * @param sharedLengthLimits for some of {@code reportedProofs}: the controller does store such a
+ *     proof if its {@link ReplayInputs#sharedLength} is below this
+ * @param acceptedOutcomeIds for a rerun, the outcomes that their owners have accepted
  * @param downtimes by service, how long it has had no instance; a service that ended long ago is
  *     absent. Null if unknown, as from a controller of an earlier release
  * @param acceptsAnomalies false before state format 4, which reports every proof that it gets
@@ -39,6 +43,8 @@ public record ReplayJob(
     Map<String, String> deployedDigests,
     List<DeployedBuild> pinnedBuilds,
     List<Long> reportedProofs,
+    Map<Long, Integer> sharedLengthLimits,
+    List<String> acceptedOutcomeIds,
     @Nullable Map<String, Duration> downtimes,
     boolean acceptsAnomalies,
     List<LaterCalls> laterCalls) {
@@ -47,13 +53,26 @@ public record ReplayJob(
       "upgrade the controllers, which then list it as an anomaly";
 
   public ReplayJob {
+    sharedLengthLimits = Objects.requireNonNullElse(sharedLengthLimits, Map.of());
+    acceptedOutcomeIds = Objects.requireNonNullElse(acceptedOutcomeIds, List.of());
     pinnedBuilds = Objects.requireNonNullElse(pinnedBuilds, List.of());
     reportedProofs = Objects.requireNonNullElse(reportedProofs, List.of());
     laterCalls = Objects.requireNonNullElse(laterCalls, List.of());
   }
 
   public ReplayJob(long jobId, Bytes compressedCandidate, @Nullable Bundle bundle) {
-    this(jobId, compressedCandidate, bundle, Map.of(), List.of(), List.of(), null, true, List.of());
+    this(
+        jobId,
+        compressedCandidate,
+        bundle,
+        Map.of(),
+        List.of(),
+        List.of(),
+        Map.of(),
+        List.of(),
+        null,
+        true,
+        List.of());
   }
 
   /** Returns {@code verdict}, or an inconclusive one if the controller would report an anomaly. */
@@ -82,8 +101,22 @@ public record ReplayJob(
             .isPresent();
   }
 
+  /** Lists the {@link #reportedProofs} that hold for a candidate with {@code sharedLength}. */
+  public List<Long> listRedundantProofs(OptionalInt sharedLength) {
+    return reportedProofs.stream()
+        .filter(
+            hash ->
+                sharedLength.orElse(Integer.MAX_VALUE) >= sharedLengthLimits.getOrDefault(hash, 0))
+        .toList();
+  }
+
+  /** Returns the candidate as it was recorded. */
+  public Candidate decodeRecording() {
+    return CompressedJson.decodeValue(compressedCandidate.unwrap(), Candidate.class);
+  }
+
   public Candidate decodeCandidate() {
-    return CompressedJson.decodeValue(compressedCandidate.unwrap(), Candidate.class)
+    return decodeRecording()
         .withBuildDigests(
             deployedDigests, origin -> pinnedBuilds.contains(DeployedBuild.of(origin)));
   }

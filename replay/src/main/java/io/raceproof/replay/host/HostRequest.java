@@ -54,7 +54,11 @@ public sealed interface HostRequest {
    * The origins with one of {@code recordedBuilds} run the bundle's build, and the others the
    * catalog's current one.
    */
-  record RerunBundle(Bundle bundle, Declarations declarations, List<DeployedBuild> recordedBuilds)
+  record RerunBundle(
+      Bundle bundle,
+      Declarations declarations,
+      List<DeployedBuild> recordedBuilds,
+      List<String> acceptedOutcomeIds)
       implements HostRequest {}
 
   /** Answers a {@link HostMessage.ReaderQuery}. */

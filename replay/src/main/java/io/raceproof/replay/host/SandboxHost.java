@@ -234,7 +234,7 @@ public final class SandboxHost {
                                     testbed,
                                     stores,
                                     rerun.declarations(),
-                                    ProvenCauses.NONE,
+                                    ProvenCauses.ofAccepted(rerun.acceptedOutcomeIds()),
                                     readers,
                                     DismissalStore.NONE)
                                 .rerunBundle(bundle.withCandidate(candidate)))

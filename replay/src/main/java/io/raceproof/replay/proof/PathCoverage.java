@@ -36,6 +36,8 @@ import org.jspecify.annotations.Nullable;
 record PathCoverage(ReplayPlan plan, @Nullable Proof rerunProof) {
   static final String SETTINGS_REMEDY =
       "give the services in the catalog the settings and credentials that they need";
+  static final String EXCLUSION_REMEDY =
+      "look for a lock that fails to exclude in production or a read from a lagging replica, and check that the sandbox has production's settings and schema; RACEPROOF_SANDBOX_LOG=1 logs each run";
   private static final String RERUN_REMEDY =
       SETTINGS_REMEDY + "; if the build no longer has this request or key, delete the report";
 
@@ -160,7 +162,7 @@ record PathCoverage(ReplayPlan plan, @Nullable Proof rerunProof) {
         "In production both requests acted on "
             + plan.contested().key()
             + " without seeing each other, but in the sandbox one of them always waits or stops earlier",
-        "look for a lock that fails to exclude in production or a read from a lagging replica, and check that the sandbox has production's settings and schema; RACEPROOF_SANDBOX_LOG=1 logs each run");
+        EXCLUSION_REMEDY);
   }
 
   /** Whether {@code repetition} lacks recorded work that {@code original} has. */

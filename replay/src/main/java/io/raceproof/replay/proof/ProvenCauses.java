@@ -2,7 +2,9 @@ package io.raceproof.replay.proof;
 
 import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.event.Origin;
+import io.raceproof.protocol.finding.Assessment;
 import io.raceproof.protocol.finding.Diagnosis;
+import io.raceproof.protocol.finding.OutcomeKey;
 import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.image.BuildId;
 import java.util.Collection;
@@ -19,6 +21,28 @@ public record ProvenCauses(List<Long> hashes) {
   public static final ProvenCauses NONE = new ProvenCauses(List.of());
 
   private static final int MAX_CAUSE_COUNT = 512;
+
+  /**
+   * Returns what a rerun knows: the outcomes that need no further proof, as their owners accept
+   * them.
+   */
+  public static ProvenCauses ofAccepted(List<String> outcomeIds) {
+    return new ProvenCauses(outcomeIds.stream().map(Hashing::hashText).toList());
+  }
+
+  /**
+   * Whether {@code found}, in a rerun of {@code earlier}, is another outcome than the reported one,
+   * and accepted.
+   */
+  boolean isAcceptedRemainder(Proof earlier, Assessment found) {
+    Assessment reported = earlier.assessment();
+    if (reported == null) {
+      return false;
+    }
+    OutcomeKey remainder = found.outcomeKey().withEndpoints(reported.outcomeKey().endpoints());
+    return !remainder.equals(reported.outcomeKey())
+        && hashes.contains(Hashing.hashText(remainder.getId()));
+  }
 
   public ProvenCauses withProof(Proof proof) {
     return new ProvenCauses(

@@ -219,6 +219,10 @@ final class SuspectJudge {
   private Optional<Proof> addRace(TrialJudge.JudgedRun run) throws IOException {
     Judgment.Anomalous anomaly = run.getAnomaly();
     Proof earlier = options.goal().rerunProof();
+    if (earlier != null
+        && options.provenCauses().isAcceptedRemainder(earlier, anomaly.assessment())) {
+      return Optional.empty();
+    }
     boolean repeats = earlier != null || options.variant() != null;
     if ((anomaly.isProven() || earlier != null) && belongsToAnotherSignature(anomaly)) {
       foreignHarms.add(run);
@@ -229,7 +233,7 @@ final class SuspectJudge {
           new Verdict.Inconclusive(
               "The recorded outcome did not recur, but this build has another anomaly: "
                   + anomaly.diagnosis().summary(),
-              "run this build in production, and decide the anomaly that it shows there"));
+              "run this build in production, decide the anomaly that it shows there, and retry this report"));
     } else if (!anomaly.isProven() && !repeats) {
       if (!belongsToAnotherSignature(anomaly)) {
         // No further schedule could clear the race in this scope.

@@ -6,6 +6,7 @@ import io.raceproof.protocol.config.Configuration;
 import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.finding.Bundle;
 import io.raceproof.protocol.finding.Certificate;
+import io.raceproof.protocol.finding.Decision;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.Candidate;
@@ -96,19 +97,24 @@ public final class Sandbox implements AutoCloseable {
         bundle,
         configuration,
         ReaderExamples.toSource(bundle.proof().readerExamples()),
-        RecordedBuilds.listServiceBuilds(bundle, recordedServices));
+        RecordedBuilds.listServiceBuilds(bundle, recordedServices),
+        configuration.decisions().values().stream()
+            .filter(decision -> decision.decision() == Decision.ACCEPTABLE)
+            .map(decision -> decision.outcomeKey().getId())
+            .toList());
   }
 
   Verdict rerunBundle(
       Bundle bundle,
       Configuration configuration,
       ReaderSource readers,
-      List<DeployedBuild> recordedBuilds) {
+      List<DeployedBuild> recordedBuilds,
+      List<String> acceptedOutcomeIds) {
     Declarations declarations = configuration.declarations().withFallback(getDeclarations(bundle));
     Function<Declarations, Verdict> rerun =
         applied ->
             requestVerdict(
-                new HostRequest.RerunBundle(bundle, applied, recordedBuilds),
+                new HostRequest.RerunBundle(bundle, applied, recordedBuilds, acceptedOutcomeIds),
                 configuration,
                 JobSources.of(readers));
     return bundle.proof().certificate() == null

@@ -20,7 +20,9 @@ import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.Witness;
 import io.raceproof.replay.host.HostMessage;
 import io.raceproof.replay.host.RecordedBuilds;
+import io.raceproof.replay.minimize.SharedWords;
 import io.raceproof.replay.proof.ProvenCauses;
+import io.raceproof.replay.proof.ReplacedBuilds;
 import io.raceproof.sandbox.archive.ArchiveCache;
 import io.raceproof.sandbox.build.SelectedBuild;
 import io.raceproof.sandbox.isolation.Isolation;
@@ -34,6 +36,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -216,6 +219,7 @@ public final class SandboxWorker implements AutoCloseable {
       Predicate<Trace> obsolete = example -> job.isStoppedJob(example, maxStaleness);
       CollectorReaders readers = new CollectorReaders(collectors, threads, obsolete);
       Map<String, Long> fingerprints = computeFingerprints(job, candidate);
+      OptionalInt sharedLength = SharedWords.measureLength(candidate);
       Verdict verdict =
           job.bundle() == null
               ? decideCandidate(
@@ -226,7 +230,7 @@ public final class SandboxWorker implements AutoCloseable {
                           extended,
                           configuration.get(),
                           Objects.requireNonNull(provenCauses.get())
-                              .withReportedProofs(job.reportedProofs()),
+                              .withReportedProofs(job.listRedundantProofs(sharedLength)),
                           new JobSources(
                               readers,
                               dismissals.selectCatalog(settings, fingerprints),
@@ -235,8 +239,12 @@ public final class SandboxWorker implements AutoCloseable {
                   job.bundle(),
                   configuration.get(),
                   readers.addTo(job.bundle().proof().readerExamples()),
-                  job.pinnedBuilds());
+                  job.pinnedBuilds(),
+                  job.acceptedOutcomeIds());
       Set<SelectedBuild> selections = slot.getSelectedBuilds();
+      if (!job.deployedDigests().isEmpty()) {
+        verdict = ReplacedBuilds.explainVerdict(verdict, job.decodeRecording(), candidate);
+      }
       slot.checkPulls();
       readers.checkLookups();
       if (!slots.isOpen(slot)) {
@@ -273,7 +281,10 @@ public final class SandboxWorker implements AutoCloseable {
               readers.getConsultedReaders(),
               fingerprints,
               pinnedBuilds,
-              startedServices);
+              startedServices,
+              verdict instanceof Verdict.Reproduced && sharedLength.isPresent()
+                  ? sharedLength.getAsInt()
+                  : null);
       SchemaChanges changes =
           new SchemaChanges(
               collectors,

@@ -1,0 +1,8 @@
+# An accepted outcome kept a fixed report open
+
+- **Found:** by the model tester of verdicts. An idempotency key ended a double charge and left a duplicate history line. The owner accepted that, and the report stayed `confirmed`.
+- **Cause:** A rerun took any likely anomaly for the report's harm, and knew no decision.
+- **Fix:** A rerun gets the accepted outcomes, and continues its search past one that is not the reported outcome. Changing the verdict on the controller would have been
+  wrong, because the search had stopped at that outcome.
+- **Cost:** A rerun's job carries the accepted outcomes' ids.
+- **Test:** `ProvenCausesTest`.
