@@ -1,0 +1,6 @@
+package cards;
+
+/** Declares, for bin/lint-programs, the class that harness.py generates. */
+final class Build {
+  static native String getMode();
+}
