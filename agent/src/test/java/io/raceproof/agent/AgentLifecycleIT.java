@@ -13,6 +13,8 @@ import io.raceproof.protocol.batch.Gap;
 import io.raceproof.protocol.batch.UnwatchedOperation;
 import io.raceproof.protocol.clock.CausalContext;
 import io.raceproof.protocol.clock.Label;
+import io.raceproof.protocol.clock.StepPath;
+import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import java.io.IOException;
 import java.net.URI;
@@ -106,7 +108,7 @@ class AgentLifecycleIT {
   }
 
   @Test
-  void copiedOrStaleContextStartsATraceOfItsOwn() throws Exception {
+  void laterCopyOfAContextTakesARelayBranchAndAStaleOneStartsATrace() throws Exception {
     try (HttpApp app = new HttpApp(startApp("-ea"))) {
       URI uri = URI.create(app.getUrl() + "/mark");
       long nowMicros = System.currentTimeMillis() * 1000;
@@ -118,11 +120,12 @@ class AgentLifecycleIT {
         connection.getInputStream().close();
       }
 
-      assertThat(app.waitForEvents(3, event -> event.kind() == EventKind.ENTRY))
-          .map(event -> event.position().traceId())
-          .doesNotHaveDuplicates()
-          .contains(7L)
-          .doesNotContain(8L);
+      List<Event> entries = app.waitForEvents(3, event -> event.kind() == EventKind.ENTRY);
+      assertThat(entries).map(event -> event.position().traceId()).doesNotContain(8L);
+      assertThat(entries)
+          .filteredOn(event -> event.position().traceId() == 7)
+          .map(event -> StepPath.isRelayStep(event.getPath().getStep(1)))
+          .containsExactlyInAnyOrder(false, true);
     }
   }
 

@@ -27,6 +27,12 @@ public final class Entry {
   private final AtomicBoolean emitted = new AtomicBoolean();
   private volatile long respondedMicros;
 
+  /** The context of the call that this request answers. Set before the entry is published. */
+  private @Nullable CausalContext directCaller;
+
+  /** A copied context that no label links to this entry. Set like {@link #directCaller}. */
+  private @Nullable CausalContext unlinkedSender;
+
   private Entry(EntryScope scope, TaskClock clock, long requestBytes) {
     // A handler may have effects through a library that has no hook.
     AgentRuntime.getBackend().blockIfExiting();
@@ -42,8 +48,8 @@ public final class Entry {
   /**
    * Starts handling a request; the caller activates and ends {@link #getTask()}.
    *
-   * @param contextHeader the request's {@link CausalContext}; null, malformed or copied starts a
-   *     trace
+   * @param contextHeader the request's {@link CausalContext}; null, malformed or stale starts a
+   *     trace, as does a copy of one that is in use. A later copy is a hop's further request
    * @param requestBytes the memory that the hook retains until {@link #finish}
    */
   public static Entry startRequest(
@@ -53,14 +59,29 @@ public final class Entry {
       Supplier<Redactor> redactor) {
     Site site = AgentRuntime.getSites().getEntrySite(endpoint);
     CausalContext caller = CausalContext.parseHeader(contextHeader);
-    // A sandbox sends the same context in every run.
-    if (caller == null
-        || !(AgentRuntime.getBackend().isReplay()
-            || ReceivedContexts.claimContext(caller, Step.readClock()))) {
-      return new Entry(
-          new EntryScope(generateTraceId(), site, redactor), TaskClock.startRoot(), requestBytes);
+    if (caller == null) {
+      return startRoot(site, requestBytes, redactor);
     }
-    return startCallee(caller, site, requestBytes, redactor);
+    // A sandbox sends the same context in every run.
+    ReceivedContexts.Claim claim =
+        AgentRuntime.getBackend().isReplay()
+            ? ReceivedContexts.Claim.FIRST
+            : ReceivedContexts.claimContext(caller, Step.readClock());
+    Entry entry =
+        switch (claim) {
+          case FIRST -> startCallee(caller, site, requestBytes, redactor);
+          case SEQUENTIAL_COPY ->
+              startCallee(appendRelayStep(caller), site, requestBytes, redactor);
+          case OVERLAPPING_COPY, STALE -> startRoot(site, requestBytes, redactor);
+        };
+    entry.directCaller = claim == ReceivedContexts.Claim.FIRST ? caller : null;
+    entry.unlinkedSender = claim == ReceivedContexts.Claim.OVERLAPPING_COPY ? caller : null;
+    return entry;
+  }
+
+  private static Entry startRoot(Site site, long requestBytes, Supplier<Redactor> redactor) {
+    return new Entry(
+        new EntryScope(generateTraceId(), site, redactor), TaskClock.startRoot(), requestBytes);
   }
 
   /**
@@ -73,13 +94,16 @@ public final class Entry {
     if (sender == null || !ReceivedContexts.isRecent(sender, Step.readClock())) {
       return startRequest(null, endpoint, requestBytes, redactor);
     }
-    int relayStep =
-        ThreadLocalRandom.current().nextInt(StepPath.MIN_RELAY_STEP, StepPath.MAX_RELAY_STEP + 1);
     return startCallee(
-        sender.appendStep(relayStep),
+        appendRelayStep(sender),
         AgentRuntime.getSites().getEntrySite(endpoint),
         requestBytes,
         redactor);
+  }
+
+  private static CausalContext appendRelayStep(CausalContext sender) {
+    return sender.appendStep(
+        ThreadLocalRandom.current().nextInt(StepPath.MIN_RELAY_STEP, StepPath.MAX_RELAY_STEP + 1));
   }
 
   private static Entry startCallee(
@@ -104,6 +128,16 @@ public final class Entry {
   static long generateTraceId() {
     long traceId = ThreadLocalRandom.current().nextLong();
     return traceId == 0 ? 1 : traceId;
+  }
+
+  /** Whether the request is the one that its context's call addressed, as far as is known. */
+  public boolean hasDirectCaller() {
+    return directCaller != null;
+  }
+
+  /** Returns the context that a concurrent request of this process carried first, if any. */
+  public @Nullable CausalContext getUnlinkedSender() {
+    return unlinkedSender;
   }
 
   /** Whether the request's bytes exceeded the memory budget. */
@@ -131,6 +165,9 @@ public final class Entry {
         (current != null && current.scope == task.scope ? current : task).detachLabel();
     respondedMicros = Step.readClock();
     task.scope.detach();
+    if (directCaller != null) {
+      ReceivedContexts.markAnswered(directCaller);
+    }
     return task.scope.createContext(released, respondedMicros);
   }
 

@@ -11,6 +11,7 @@ import io.raceproof.agent.context.Tracer;
 import io.raceproof.protocol.clock.CausalContext;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Completion;
+import io.raceproof.protocol.event.MessageSenders;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.http.EncodedHeaders;
@@ -64,7 +65,6 @@ public final class ServerExchange implements ContentSource {
     this.head = head;
     HeaderCapture headers = head.headers();
     String context = headers.getContext();
-    callerInstrumented = context != null;
     String relayedContext = headers.getRelayedContext();
     String endpoint = head.inferEndpoint(routePrefix);
     long requestBytes = head.estimateExchangeBytes(null) + BodyCapture.UNRESERVED_BYTES;
@@ -73,6 +73,7 @@ public final class ServerExchange implements ContentSource {
             ? Entry.startRelayedRequest(
                 relayedContext, endpoint, requestBytes, this::createRedactor)
             : Entry.startRequest(context, endpoint, requestBytes, this::createRedactor);
+    callerInstrumented = entry.hasDirectCaller();
     requestBody = new BodyCapture(entry.getReservation());
     responseBody = new BodyCapture(entry.getReservation());
     requestBody.expectLength(headers.isChunked() ? -1 : Math.max(0, headers.getContentLength()));
@@ -194,10 +195,15 @@ public final class ServerExchange implements ContentSource {
               status, headers, responseBody.toBody(responseHeaders, redactor));
     }
     Completion completion = responseHeaders == null ? Completion.FAILED : Completion.REPLIED;
+    CausalContext sender = entry.getUnlinkedSender();
     Bytes hints =
-        callerInstrumented ? Bytes.EMPTY : W3cTraceIds.encodeHint(head.headers().getTraceParent());
+        callerInstrumented || sender != null
+            ? Bytes.EMPTY
+            : W3cTraceIds.encodeHint(head.headers().getTraceParent());
     return new EventContent(
-        new Operation(Protocol.HTTP, head.target(), request, response, completion, hints));
+        MessageSenders.addSenderContext(
+            new Operation(Protocol.HTTP, head.target(), request, response, completion, hints),
+            sender));
   }
 
   @Override

@@ -53,7 +53,9 @@ public record LostLink(Event call, Event root, boolean probable) {
     for (Trace parent : traces) {
       if (parent.traceId() != child.traceId() && !explainsRoot(parent, root)) {
         for (Event call : parent.events()) {
-          if (call.kind() == EventKind.CALL
+          if (call.kind() == EventKind.CALL && copiesContext(root, call)) {
+            links.add(new LostLink(call, root, true));
+          } else if (call.kind() == EventKind.CALL
               && startsInside(root, call)
               && parent.events().stream()
                   .noneMatch(event -> event.getPath().isInside(call.getPath()))) {
@@ -72,6 +74,12 @@ public record LostLink(Event call, Event root, boolean probable) {
         + " "
         + call.operation().target()
         + KeyPattern.inferPattern(request.getPath());
+  }
+
+  /** Whether a hop sent {@code root} with the context of {@code call}, beside another request. */
+  private static boolean copiesContext(Event root, Event call) {
+    return root.operation().protocol() == Protocol.HTTP
+        && MessageSenders.findSender(root).equals(Optional.of(call.getId()));
   }
 
   /** Whether {@code parent} runs the endpoint of {@code root} itself, or published its message. */

@@ -29,11 +29,14 @@ import java.util.stream.Collectors;
  * An order that clock uncertainty allows is kept, so that no schedule can rest on its reversal.
  */
 public final class RelayedRequests {
+  private final IndirectCallees indirectCallees;
   private final List<Event> events;
   private final Map<EventId, Integer> indexesByRecordedId = new HashMap<>();
   private boolean orderUncertain;
 
-  public RelayedRequests(Trace trace) {
+  public RelayedRequests(Trace recorded) {
+    indirectCallees = new IndirectCallees(recorded);
+    Trace trace = indirectCallees.moveCallees();
     events = new ArrayList<>(trace.events());
     EntryPoints entryPoints = new EntryPoints(trace.events());
     // An inner sender's path changes only after its own requests have moved.
@@ -41,8 +44,7 @@ public final class RelayedRequests {
       Event sender = trace.events().get(index);
       indexesByRecordedId.put(sender.getId(), index);
       List<Event> entries = entryPoints.listEntries(sender);
-      // The steps of a direct callee already have these numbers.
-      if (!entries.isEmpty() && trace.findEvent(sender.getPath().appendStep(0)).isEmpty()) {
+      if (!entries.isEmpty()) {
         orderEntries(sender, entries);
       }
     }
@@ -73,7 +75,7 @@ public final class RelayedRequests {
   }
 
   private EventId moveId(EventId id) {
-    Integer index = indexesByRecordedId.get(id);
+    Integer index = indexesByRecordedId.get(indirectCallees.moveId(id));
     return index == null ? id : events.get(index).getId();
   }
 

@@ -5,9 +5,12 @@ import static io.raceproof.analysis.trace.HopEvents.createAccess;
 import static io.raceproof.analysis.trace.HopEvents.createExchange;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.raceproof.protocol.clock.CausalContext;
+import io.raceproof.protocol.clock.Label;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.MessageSenders;
 import io.raceproof.protocol.event.Trace;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,6 +48,28 @@ class LostLinkTest {
         createExchange(EventKind.ENTRY, 1, "1.1.0", "cart", "/add/1001", 20 * MILLI, 30 * MILLI);
 
     assertThat(judgeRequest("/set/1001", "/set/1001", 100, 110, callee)).isEmpty();
+  }
+
+  @Test
+  void requestWithACopyOfTheContextIsAChildBesideTheRecordedCallee() {
+    Trace parent =
+        new Trace(
+            1,
+            List.of(
+                createExchange(EventKind.ENTRY, 1, "0", "shop", "/pay", 0, 400),
+                createExchange(EventKind.CALL, 1, "1", "shop", "/hop", 10, 310),
+                createExchange(EventKind.ENTRY, 1, "1.0", "cart", "/validate", 20, 300)));
+    Event root = createExchange(EventKind.ENTRY, 2, "0", "cart", "/authorize", 30, 200);
+    CausalContext context = new CausalContext(1, Label.of(1), 0, 10, 0, false, 0);
+    Trace child =
+        new Trace(
+            2,
+            List.of(
+                root.withOperation(MessageSenders.addSenderContext(root.operation(), context))));
+
+    assertThat(LostLink.listLinks(child, List.of(parent), KEY.hashKey()))
+        .map(LostLink::probable)
+        .containsExactly(true);
   }
 
   /** Returns whether each link to a call from 10 to 310 ms is probable. */

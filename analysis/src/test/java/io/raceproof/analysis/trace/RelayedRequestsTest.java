@@ -8,12 +8,21 @@ import static io.raceproof.analysis.trace.HopEvents.createExchange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.clock.Label;
+import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.EntryPoints;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.Operation;
+import io.raceproof.protocol.event.Trace;
+import io.raceproof.protocol.http.HttpBody;
+import io.raceproof.protocol.http.RecordedResponse;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.Witness;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RelayedRequestsTest {
   private static final Event ROOT = createExchange(EventKind.ENTRY, 1, "0", "shop", "/pay", 0, 900);
@@ -66,6 +75,39 @@ class RelayedRequestsTest {
 
     assertThat(candidate.witness().first().path()).hasToString("1.1.1.1.1");
     assertThat(compareAccesses(candidate)).isEqualTo(Label.Order.BEFORE);
+  }
+
+  @Test
+  void firstRequestOfAHopThatCopiesAllHeadersBecomesAnEntryPoint() {
+    Candidate candidate =
+        RelayedRequests.orderCandidate(
+            createCandidate(
+                createAccess(1, "1.1", "stock", AccessType.READ, 160),
+                createAccess(1, "1." + RELAY_B + ".1", "stock", AccessType.WRITE, 350),
+                ROOT,
+                CALL,
+                createEntry("1", "stock", 150, 200),
+                createEntry("1." + RELAY_B, "stock", 300, 400)));
+
+    assertThat(candidate.witness().first().path()).hasToString("1.1.1");
+    assertThat(candidate.witness().second().path()).hasToString("1.2.1");
+    assertThat(new EntryPoints(candidate.traces().get(0).events()).listEntries(CALL)).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"receipt, 1.1.0", "ok, 1.0"})
+  void calleeIsDirectOnlyIfTheCallGotItsResponse(String reply, String expectedPath) {
+    Operation operation = CALL.operation();
+    Bytes response =
+        new RecordedResponse(200, List.of(), HttpBody.of(Bytes.ofUtf8(reply))).encode();
+    Event call =
+        CALL.withOperation(operation.withContent(operation.request(), response, Bytes.EMPTY));
+
+    Trace trace =
+        RelayedRequests.orderTrace(
+            new Trace(1, List.of(ROOT, call, createEntry("1", "stock", 150, 200))));
+
+    assertThat(trace.events().get(2).getPath()).hasToString(expectedPath);
   }
 
   private static Candidate orderSiblings(long firstEndMicros, long secondStartMicros) {

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps, in the hints of a Kafka or RabbitMQ delivery, the step that the message's baggage names:
- * its publish, or else the call or publish for which an unwatched hop sent it. It follows the
+ * its publish, or else the call or publish for which an unwatched hop sent it. An HTTP entry that
+ * starts a trace although it has a copied context names that context's call. The step follows the
  * broker's own hints, whose decoders ignore further bytes:
  *
  * <pre>broker's hints | trace id (int64) | path | offset of the trace id (int32) | marker (int32)
@@ -28,8 +29,12 @@ public final class MessageSenders {
 
   /** Returns {@code delivery} with the sender of the context in {@code baggage}, if it has one. */
   public static Operation addSender(Operation delivery, @Nullable String baggage) {
-    CausalContext context =
-        baggage == null ? null : CausalContext.parseHeader(Baggage.findContext(baggage));
+    return addSenderContext(
+        delivery, baggage == null ? null : CausalContext.parseHeader(Baggage.findContext(baggage)));
+  }
+
+  /** Returns {@code delivery} with the sender that {@code context} names, if there is one. */
+  public static Operation addSenderContext(Operation delivery, @Nullable CausalContext context) {
     if (context == null || context.label().path().depth() == 0) {
       return delivery;
     }
@@ -47,7 +52,7 @@ public final class MessageSenders {
   public static Optional<EventId> findSender(Event delivery) {
     Operation operation = delivery.operation();
     if (delivery.kind() != EventKind.ENTRY
-        || !operation.protocol().isBroker()
+        || !(operation.protocol().isBroker() || operation.protocol() == Protocol.HTTP)
         || operation.seedHints().length() < FOOTER_BYTES) {
       return Optional.empty();
     }

@@ -95,7 +95,7 @@ record HopProver(CandidateProver prover, Declarations declarations) {
   }
 
   private static String describeRemedy(LostLink link) {
-    return "make %s forward the W3C baggage header or, if it is a third party, declare it under dependencies"
+    return "make %s forward the W3C baggage header and not raceproof-context or, if it is a third party, declare it under dependencies"
         .formatted(link.call().operation().target());
   }
 }
