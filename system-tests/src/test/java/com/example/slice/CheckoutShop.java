@@ -33,6 +33,9 @@ public record CheckoutShop(RedisClient redis, HttpClient client, int firstPort, 
   /** A request with this amount waits before the wallet, so that a later one overtakes it. */
   public static final int OVERTAKEN_AMOUNT = 61;
 
+  /** A search index without the agent listens this far above the first port. */
+  public static final int INDEX_PORT_OFFSET = 7;
+
   private static final String DONE = "done";
   private static final String REFUSED = "refused";
   private static final String QUEUE = "log:screened";
@@ -52,6 +55,7 @@ public record CheckoutShop(RedisClient redis, HttpClient client, int firstPort, 
     String getLastStep() {
       return switch (scenario) {
         case "chain-lost" -> "withdraw";
+        case "chain-pushed" -> "store";
         case "chain-overtaken" -> "allot";
         default -> "reserve";
       };
@@ -122,6 +126,7 @@ public record CheckoutShop(RedisClient redis, HttpClient client, int firstPort, 
       case "reserve" -> reserveUnit(order);
       case "allot" -> allotUnit(order);
       case "rank" -> redis.incr(order.getKey("-claims")) == 1 ? DONE : SOLD_OUT;
+      case "ship" -> queueShipment(order);
       case "admit" -> admitOnce(order);
       case "enter" -> enterTurn();
       case "leave" -> leaveTurn();
@@ -145,6 +150,10 @@ public record CheckoutShop(RedisClient redis, HttpClient client, int firstPort, 
           callService("wallet", "take", order).equals(REFUSED)
               ? REFUSED
               : callService("turns", "rank", order);
+      case "shipped" ->
+          callService("wallet", "admit", order).equals(DONE)
+              ? callService("ledger", "ship", order)
+              : DONE;
       case "stored" -> storeRank(order);
       case "lost" ->
           callService("fraud", "validate", order).equals(REFUSED)
@@ -171,9 +180,27 @@ public record CheckoutShop(RedisClient redis, HttpClient client, int firstPort, 
     }
     return switch (order.scenario) {
       case "chain-lost" -> DONE;
+      case "chain-pushed" -> pushToIndex(order);
       case "chain-limited" -> result.equals(REFUSED) ? LIMITED : result;
       default -> result;
     };
+  }
+
+  private String pushToIndex(Order order) throws IOException, InterruptedException {
+    Thread.sleep(WORK_MILLIS);
+    URI uri = URI.create("http://127.0.0.1:" + (firstPort + INDEX_PORT_OFFSET) + "/" + order.id);
+    client.send(
+        HttpRequest.newBuilder(uri)
+            .PUT(HttpRequest.BodyPublishers.ofString(Integer.toString(order.amount)))
+            .build(),
+        HttpResponse.BodyHandlers.discarding());
+    return DONE;
+  }
+
+  /** Ignores the request's idempotency key. */
+  private String queueShipment(Order order) {
+    redis.rpush(order.getKey("-parcels"), order.id);
+    return DONE;
   }
 
   /** The stock check is advisory, and both clients get one reply. */
@@ -337,9 +364,10 @@ public record CheckoutShop(RedisClient redis, HttpClient client, int firstPort, 
                     step,
                     order.id,
                     SERVICES.indexOf(service)));
+    HttpRequest.Builder request = HttpRequest.newBuilder(uri);
     return client
         .send(
-            HttpRequest.newBuilder(uri)
+            (step.equals("ship") ? request.header("Idempotency-Key", order.id) : request)
                 .POST(HttpRequest.BodyPublishers.ofString(Integer.toString(order.amount)))
                 .build(),
             HttpResponse.BodyHandlers.ofString())

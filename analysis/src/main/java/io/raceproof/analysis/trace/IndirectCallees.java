@@ -1,7 +1,7 @@
 package io.raceproof.analysis.trace;
 
-import io.raceproof.protocol.codec.FormatException;
 import io.raceproof.protocol.clock.StepPath;
+import io.raceproof.protocol.codec.FormatException;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.EntryPoints;
 import io.raceproof.protocol.event.Event;

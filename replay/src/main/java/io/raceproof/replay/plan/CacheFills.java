@@ -1,13 +1,14 @@
 package io.raceproof.replay.plan;
 
 import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.config.Declarations;
+import io.raceproof.protocol.config.Dependency;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.Site;
 import io.raceproof.protocol.event.ValueSummary;
-import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.replay.plan.InertKeys.Use;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -26,10 +27,12 @@ import java.util.stream.Stream;
 final class CacheFills {
   private final Recording recording;
   private final List<Event> actorEvents;
+  private final Declarations declarations;
   private final Set<Resource> writtenKeys;
 
-  CacheFills(Recording recording, List<Event> actorEvents) {
+  CacheFills(Recording recording, List<Event> actorEvents, Declarations declarations) {
     this.recording = recording;
+    this.declarations = declarations;
     this.actorEvents = actorEvents;
     writtenKeys =
         InertKeys.streamUses(actorEvents)
@@ -97,18 +100,29 @@ final class CacheFills {
         && recording.findEnclosingEntry(earlier).equals(recording.findEnclosingEntry(later));
   }
 
+  /** Includes what the callees of those steps do after their responses. */
   private List<Event> listStepsBetween(Event miss, Event fill) {
-    return actorEvents.stream()
-        .filter(event -> event.kind() == EventKind.COMMAND || event.kind() == EventKind.CALL)
-        .filter(event -> Events.precedes(miss, event) && Events.precedes(event, fill))
+    List<Event> steps =
+        actorEvents.stream()
+            .filter(event -> event.kind() == EventKind.COMMAND || event.kind() == EventKind.CALL)
+            .filter(event -> Events.precedes(miss, event))
+            .toList();
+    List<Event> awaited = steps.stream().filter(event -> Events.precedes(event, fill)).toList();
+    return steps.stream()
+        .filter(
+            event ->
+                awaited.stream()
+                    .anyMatch(
+                        other -> other.equals(event) || event.getPath().isInside(other.getPath())))
         .toList();
   }
 
-  /** What an unwatched callee does is unknown, unless its method is safe. */
+  /** What an unwatched callee does is unknown, unless its call is a read. */
   private boolean onlyReadsUnwrittenData(Event step) {
     return step.kind() == EventKind.CALL
-        ? recording.findCalleeEntry(step).isPresent()
-            || RecordedRequest.decode(step.operation().request()).method().equals("GET")
+        ? Events.isReadingCall(step, declarations)
+            || (recording.findCalleeEntry(step).isPresent()
+                && Events.findDependencyKind(step, declarations) != Dependency.Kind.EFFECT)
         : !Events.isPublish(step)
             && step.accesses().stream()
                 .allMatch(

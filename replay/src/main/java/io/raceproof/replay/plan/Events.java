@@ -1,5 +1,6 @@
 package io.raceproof.replay.plan;
 
+import io.raceproof.oracle.outcome.Messages;
 import io.raceproof.protocol.clock.Label;
 import io.raceproof.protocol.clock.StepPath;
 import io.raceproof.protocol.config.Declarations;
@@ -128,6 +129,13 @@ public final class Events {
         .findDependency(request.method(), call.operation().target() + request.getPath())
         .map(Dependency::kind)
         .orElse(Dependency.Kind.OPAQUE);
+  }
+
+  /** Whether {@code call} is a declared query, or has a safe method and no declaration. */
+  public static boolean isReadingCall(Event call, Declarations declarations) {
+    Dependency.Kind kind = findDependencyKind(call, declarations);
+    return kind == Dependency.Kind.QUERY
+        || (kind == Dependency.Kind.OPAQUE && Messages.hasSafeMethod(call));
   }
 
   /**

@@ -1,5 +1,7 @@
 package io.raceproof.replay.plan;
 
+import io.raceproof.protocol.config.Declarations;
+import io.raceproof.protocol.config.ResourceDeclaration;
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
@@ -75,13 +77,20 @@ public final class InertKeys {
   /** Creates an empty set. */
   InertKeys() {}
 
-  InertKeys(Recording recording, List<Event> actorEvents) {
+  InertKeys(Recording recording, List<Event> actorEvents, Declarations declarations) {
     Map<Resource, List<Use>> usesByKey =
         streamUses(actorEvents)
+            .filter(use -> !isDeclared(use.access.resource().key(), declarations))
             .collect(Collectors.groupingBy(use -> use.access.resource().withoutField()));
-    CacheFills fills = new CacheFills(recording, actorEvents);
+    CacheFills fills = new CacheFills(recording, actorEvents, declarations);
     usesByKey.forEach(
         (key, uses) -> findRoles(uses, fills).ifPresent(roles -> rolesByKey.put(key, roles)));
+  }
+
+  /** The owner says that the value of {@code key} matters, whatever its commands look like. */
+  private static boolean isDeclared(String key, Declarations declarations) {
+    return declarations.isDeclared(key, ResourceDeclaration.Kind.BUSINESS)
+        || declarations.invariants().stream().anyMatch(invariant -> invariant.keys().matches(key));
   }
 
   /** A delivery's own accesses only take its message from the queue. */

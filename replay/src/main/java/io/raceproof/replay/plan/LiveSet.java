@@ -64,7 +64,10 @@ public final class LiveSet {
     recording = source.recording();
     inCatalog = source.inCatalog();
     actorEvents = source.listEvents();
-    inertKeys = scope == Scope.WHOLE ? new InertKeys() : new InertKeys(recording, actorEvents);
+    inertKeys =
+        scope == Scope.WHOLE
+            ? new InertKeys()
+            : new InertKeys(recording, actorEvents, source.declarations());
     FeedingCounters feeding = FeedingCounters.find(source, scope);
     feedingCounters = List.copyOf(feeding.counters());
     feeding.counters().forEach(inertKeys::removeKey);

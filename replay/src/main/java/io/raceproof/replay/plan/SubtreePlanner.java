@@ -3,6 +3,7 @@ package io.raceproof.replay.plan;
 import io.raceproof.analysis.trace.EntrySlices;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventId;
+import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Site;
 import io.raceproof.protocol.event.Trace;
@@ -140,7 +141,13 @@ public final class SubtreePlanner {
             .filter(movedById::containsKey)
             .map(movedById::get)
             .toList(),
-        new OmittedCallers(omitted, callers.stream().distinct().count() == 1),
+        new OmittedCallers(
+            omitted,
+            omitted.stream()
+                .filter(event -> event.kind() == EventKind.CALL)
+                .filter(call -> parent.recording().findCalleeEntry(call).isEmpty())
+                .toList(),
+            callers.stream().distinct().count() == 1),
         inert ? Scope.SINGLE_KEY : Scope.SUBTREES);
   }
 }

@@ -104,6 +104,11 @@ final class Exploration {
     return judge.getReproducedRun();
   }
 
+  /** Whether a feasible run had a lasting difference, which {@link #explore} tried to reproduce. */
+  boolean hasShownHarm() {
+    return judge.hasShownHarm();
+  }
+
   RunHistory getHistory() {
     return runner.getHistory();
   }

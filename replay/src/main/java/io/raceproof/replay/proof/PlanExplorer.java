@@ -22,8 +22,13 @@ import org.jspecify.annotations.Nullable;
  * processes turn out to remember requests.
  *
  * @param raceListener receives each race that is reproduced on the recorded build and data
+ * @param unprovenHarmListener receives each doubt with which the reproduction of a harm failed
  */
-record PlanExplorer(Testbed testbed, StoreSet stores, Consumer<ReproducedRace> raceListener) {
+record PlanExplorer(
+    Testbed testbed,
+    StoreSet stores,
+    Consumer<ReproducedRace> raceListener,
+    Consumer<Verdict> unprovenHarmListener) {
   Verdict explorePlan(ReplayPlan plan, Exploration.Options options) {
     Exploration.Variant variant = options.variant();
     if (variant != null && plan.liveSet().getOrigins().size() > variant.maxProcessCount()) {
@@ -41,6 +46,9 @@ record PlanExplorer(Testbed testbed, StoreSet stores, Consumer<ReproducedRace> r
       }
       Exploration exploration = new Exploration(start, options);
       Verdict verdict = exploration.explore();
+      if (verdict instanceof Verdict.Inconclusive && exploration.hasShownHarm()) {
+        unprovenHarmListener.accept(verdict);
+      }
       if (verdict instanceof Verdict.Reproduced && order == null && options.variant() == null) {
         TrialJudge.JudgedRun harmful = Objects.requireNonNull(exploration.getHarmfulRun());
         raceListener.accept(

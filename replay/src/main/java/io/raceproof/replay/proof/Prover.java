@@ -20,9 +20,11 @@ import io.raceproof.replay.slice.SliceSearch;
 import io.raceproof.sandbox.testbed.Testbed;
 import io.raceproof.stores.api.StoreSet;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +66,8 @@ public final class Prover {
 
   private final PlanExplorer explorer;
 
+  private final Set<Verdict> unprovenHarms = new HashSet<>();
+
   private @Nullable ReproducedRace lastRace;
 
   /** As in {@link VariantRunner}. */
@@ -84,7 +88,7 @@ public final class Prover {
     this.testbed = testbed;
     this.stores = stores;
     this.declarations = declarations;
-    explorer = new PlanExplorer(testbed, stores, race -> lastRace = race);
+    explorer = new PlanExplorer(testbed, stores, race -> lastRace = race, unprovenHarms::add);
   }
 
   /** Returns the runner for variants of the candidate that was last reproduced. */
@@ -338,7 +342,8 @@ public final class Prover {
                     testbed.preferFreshProcesses(slice.liveSet().getOrigins());
                   }
                   return explorer.explorePlan(slice, options);
-                })
+                },
+                unprovenHarms::contains)
             .findVerdict(
                 !options.recordedBuild()
                     ? SliceSearch.Expectation.RERUN
@@ -372,7 +377,8 @@ public final class Prover {
         && !rulesOutHarm(plan, likely)
         && !doActorsCommute(plan)
         && (!verdict.equals(ORDERED)
-            || new SliceSearch(plan, slice -> explorer.explorePlan(slice, options))
+            || new SliceSearch(
+                    plan, slice -> explorer.explorePlan(slice, options), unprovenHarms::contains)
                 .clearSubtrees()
                 .isEmpty())
         && !isCleared(plan, options.withOutsideOrder(likely));

@@ -2,6 +2,7 @@ package io.raceproof.replay.proof;
 
 import io.raceproof.checker.ProofChecker;
 import io.raceproof.oracle.Judgment;
+import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.finding.Decision;
 import io.raceproof.protocol.finding.FindingState;
 import io.raceproof.protocol.finding.Proof;
@@ -60,6 +61,7 @@ final class SuspectJudge {
   private @Nullable Proof fallback;
 
   private TrialJudge.@Nullable JudgedRun reproducedRun;
+  private boolean harmShown;
 
   SuspectJudge(
       RunContext context,
@@ -154,6 +156,10 @@ final class SuspectJudge {
     return failure;
   }
 
+  boolean hasShownHarm() {
+    return harmShown;
+  }
+
   boolean hasRejectedProof() {
     return !rejections.isEmpty();
   }
@@ -175,6 +181,9 @@ final class SuspectJudge {
     }
     TrialJudge.JudgedRun first = trial.judgeRun(schedule, suspect);
     Judgment judgment = first.judgment();
+    if (judgment instanceof Judgment.Harmless || judgment instanceof Judgment.Benign) {
+      runRepeatedCalleesLive(suspect);
+    }
     if (suspect.doubt() != null
         && (options.recordedBuild()
             || references.hasUnfinishedEntry(suspect)
@@ -265,6 +274,7 @@ final class SuspectJudge {
   private Optional<Proof> reproduceRace(TrialJudge.JudgedRun run, Predicate<Proof> condition)
       throws IOException {
     SliceEscapedException.requireProvingScope(plan);
+    harmShown = true;
     Timeline.logStage(Timeline.Stage.PROVING);
     TrialJudge judge = obtainTrial();
     return reproduction
@@ -333,17 +343,45 @@ final class SuspectJudge {
    * repeats all runs, so all such callees start together.
    */
   private void runSurplusCalleesLive(RunResult suspect) {
+    runCalleesLive(
+        suspect,
+        step ->
+            streamSerialRuns()
+                .anyMatch(serial -> !serial.listOperationKeys().contains(step.stepKey())));
+  }
+
+  /**
+   * A stub does not show what a second call does, as when its callee ignores an idempotency key.
+   */
+  private void runRepeatedCalleesLive(RunResult suspect) {
+    runCalleesLive(
+        suspect,
+        step ->
+            step.event().kind() == EventKind.CALL
+                && !Events.isReadingCall(step.event(), plan.declarations())
+                && streamSerialRuns()
+                    .allMatch(serial -> countCalls(serial, step) < countCalls(suspect, step)));
+  }
+
+  private static long countCalls(RunResult result, RunStep call) {
+    String route = Events.describeRoute(call.event());
+    return result.operations().stream()
+        .map(RunStep::event)
+        .filter(
+            event -> event.kind() == EventKind.CALL && Events.describeRoute(event).equals(route))
+        .count();
+  }
+
+  private Stream<RunResult> streamSerialRuns() {
+    return references.listFullOrders(plan).stream().map(references::getResult);
+  }
+
+  private void runCalleesLive(RunResult suspect, Predicate<RunStep> stubFilter) {
     List<String> addedRoutes = new ArrayList<>();
     for (RunStep step : suspect.operations()) {
-      boolean surplus =
-          step.execution() != RunStep.Execution.LIVE
-              && references.listFullOrders(plan).stream()
-                  .map(references::getResult)
-                  .anyMatch(
-                      serial ->
-                          serial.operations().stream()
-                              .noneMatch(other -> other.stepKey().equals(step.stepKey())));
-      if (surplus && plan.liveSet().addCallee(step.event())) {
+      if (step.execution() != RunStep.Execution.LIVE
+          && stubFilter.test(step)
+          && plan.liveSet().addCallee(step.event())) {
         addedRoutes.add(Events.describeRoute(step.event()));
       }
     }

@@ -1,6 +1,7 @@
 package io.raceproof.replay.schedule;
 
 import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.config.Dependency;
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
@@ -70,7 +71,27 @@ final class SubtreeCheck {
     if (singleKey && !serialOutputs.stream().allMatch(outputs::hasSameActions)) {
       throw new SliceEscapedException("the serial orders have different outputs");
     }
+    if (!singleKey
+        && serialOutputs.stream().anyMatch(other -> !other.state.equals(outputs.state))
+        && doCallersChangeOneHost()) {
+      throw new SliceEscapedException("omitted code may tell a third party of the opposite order");
+    }
     serialOutputs.add(outputs);
+  }
+
+  /** A declared effect accumulates, and a watched callee's own accesses show what it replaces. */
+  private boolean doCallersChangeOneHost() {
+    return callers.outsideCalls().stream()
+        .filter(call -> !Events.isReadingCall(call, plan.declarations()))
+        .filter(
+            call -> Events.findDependencyKind(call, plan.declarations()) != Dependency.Kind.EFFECT)
+        .collect(
+            Collectors.groupingBy(
+                call -> call.operation().target(),
+                Collectors.mapping(call -> call.position().traceId(), Collectors.toSet())))
+        .values()
+        .stream()
+        .anyMatch(traceIds -> traceIds.size() > 1);
   }
 
   void checkInterleavedRun(Run run) {
@@ -133,12 +154,19 @@ final class SubtreeCheck {
     return new Outputs(
         responses,
         run.steps().stream()
-            .filter(step -> isOutgoing(step) && !inertKeys.followsCacheMiss(step.event()))
+            .filter(step -> isOutgoing(step) && !isCacheLoad(step.event()))
             .map(step -> step.stepKey() + " " + describeArguments(step.event()))
             .collect(Collectors.toSet()),
         run.finalState().entries().stream()
             .filter(entry -> !plan.ignoresOrderOf(entry.key()))
             .collect(Collectors.toMap(StoreState.Entry::key, StoreState.Entry::value)));
+  }
+
+  /** A watched callee may also work where no trace follows it, unless its call is a read. */
+  private boolean isCacheLoad(Event outgoing) {
+    return inertKeys.followsCacheMiss(outgoing)
+        && (outgoing.kind() != EventKind.CALL
+            || Events.isReadingCall(outgoing, plan.declarations()));
   }
 
   /** The state of other keys than a single one is reset, so their commands stand for it. */

@@ -1,7 +1,5 @@
 package io.raceproof.replay.slice;
 
-import io.raceproof.protocol.event.Event;
-import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.plan.Scope;
@@ -9,7 +7,8 @@ import io.raceproof.replay.plan.SubtreePlanner;
 import io.raceproof.replay.schedule.SliceEscapedException;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.stream.Collectors;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,7 +22,7 @@ public final class SliceSearch {
   /** Each further caller costs a process start and the references again. */
   private static final int MAX_CALLER_COUNT = 2;
 
-  /** What the search expects of its plan, which only decides the order of the scopes. */
+  /** What the search expects of its plan. */
   public enum Expectation {
     /** Production showed no anomaly. */
     NONE,
@@ -36,68 +35,69 @@ public final class SliceSearch {
   public record Result(Verdict verdict, ReplayPlan plan) {}
 
   private final Function<ReplayPlan, Verdict> exploration;
+  private final Predicate<Verdict> followsHarm;
   private ReplayPlan plan;
 
-  public SliceSearch(ReplayPlan plan, Function<ReplayPlan, Verdict> exploration) {
+  /** The first search in which a feasible run did a harm that could not be proven. */
+  private @Nullable Result unprovenHarm;
+
+  /** {@code followsHarm} tells whether a verdict of {@code exploration} ends such a search. */
+  public SliceSearch(
+      ReplayPlan plan, Function<ReplayPlan, Verdict> exploration, Predicate<Verdict> followsHarm) {
     this.plan = plan;
     this.exploration = exploration;
+    this.followsHarm = followsHarm;
   }
 
   public Result findVerdict(Expectation expectation) {
     if (expectation == Expectation.RERUN) {
       return exploreAllServices();
     }
-    if (plan.liveSet().getScope() == Scope.WHOLE) {
-      return explorePlan(plan);
+    boolean whole = plan.liveSet().getScope() == Scope.WHOLE;
+    if (expectation == Expectation.ANOMALY
+        && !plan.liveSet().getInertKeys().contains(plan.contested())) {
+      return explainAnomaly(whole ? explorePlan(plan) : exploreScope(Scope.RECORDED_ORDER));
     }
-    Optional<Result> recorded =
-        expectation == Expectation.ANOMALY && isLikelyHarm()
-            ? Optional.of(exploreScope(Scope.RECORDED_ORDER))
-            : Optional.empty();
-    return recorded
-        .filter(result -> isReproduced(result) || needsLookup(result))
-        .or(this::clearSubtrees)
-        .orElseGet(() -> exploreOrders(recorded));
+    return whole ? explorePlan(plan) : clearSubtrees().orElseGet(this::exploreOrders);
+  }
+
+  /**
+   * Production showed the race on a coupled key, so a stub's recorded reply may be what hides its
+   * harm. Only the whole requests can clear it.
+   */
+  private Result explainAnomaly(Result first) {
+    if (isReproduced(first) || needsLookup(first)) {
+      return first;
+    }
+    boolean ranAllServices =
+        plan.liveSet().getScope() == Scope.WHOLE
+            && !plan.withAllServices().liveSet().exceeds(plan.liveSet());
+    return ranAllServices ? checkStubs(first) : exploreAllServices();
   }
 
   /** Without a service that fails in the sandbox, the race can only be reproduced. */
   private Result exploreAllServices() {
     ReplayPlan whole = plan.withAllServices();
     Result result = explorePlan(whole);
-    if (result.verdict.dismissesWitness()) {
-      return whole.liveSet().listStubbedConflicts().stream()
-          .findFirst()
-          .map(command -> new Result(createStubDoubt(command.origin().service()), whole))
-          .orElse(result);
-    }
     ReplayPlan conflicting = plan.withConflictingServices();
-    return isReproduced(result) || !whole.liveSet().exceeds(conflicting.liveSet())
-        ? result
-        : Optional.of(explorePlan(conflicting)).filter(SliceSearch::isReproduced).orElse(result);
+    return result.verdict instanceof Verdict.Inconclusive
+            && whole.liveSet().exceeds(conflicting.liveSet())
+        ? Optional.of(explorePlan(conflicting)).filter(SliceSearch::isReproduced).orElse(result)
+        : checkStubs(result);
+  }
+
+  private static Result checkStubs(Result result) {
+    return result.plan.liveSet().listStubbedConflicts().stream()
+        .findFirst()
+        .filter(unused -> result.verdict.dismissesWitness())
+        .map(command -> new Result(createStubDoubt(command.origin().service()), result.plan))
+        .orElse(result);
   }
 
   private static Verdict createStubDoubt(String service) {
     return new Verdict.Inconclusive(
         service + " did not run, and uses a key that the other request writes",
         "add it and its callers to services");
-  }
-
-  /** An actor that production refused makes the references run every service that it skipped. */
-  private boolean isLikelyHarm() {
-    return !plan.liveSet().getInertKeys().contains(plan.contested())
-        && plan.listActors().stream()
-                .map(
-                    actor ->
-                        plan.eventsByActor().get(actor).stream()
-                            .filter(event -> event.kind() == EventKind.CALL)
-                            .filter(call -> !plan.liveSet().isForwarded(call))
-                            .flatMap(call -> plan.recording().findCalleeEntry(call).stream())
-                            .map(Event::site)
-                            .collect(Collectors.toSet()))
-                .filter(callees -> !callees.isEmpty())
-                .distinct()
-                .count()
-            <= 1;
   }
 
   /** Returns the verdict of the smallest subtrees that clear the race in any order, if any do. */
@@ -117,13 +117,13 @@ public final class SliceSearch {
     return Optional.empty();
   }
 
-  private Result exploreOrders(Optional<Result> knownRecorded) {
+  private Result exploreOrders() {
     Optional<Result> any = exploreAnyOrder();
     if (any.filter(result -> result.verdict.dismissesWitness() || needsLookup(result))
         .isPresent()) {
       return any.get();
     }
-    Result recorded = knownRecorded.orElseGet(() -> exploreScope(Scope.RECORDED_ORDER));
+    Result recorded = exploreScope(Scope.RECORDED_ORDER);
     return isReproduced(recorded)
             || needsLookup(recorded)
             || any.map(Result::verdict).equals(Optional.of(recorded.verdict))
@@ -155,7 +155,11 @@ public final class SliceSearch {
         verdict instanceof Verdict.Reproduced reproduced
             ? reproduced.proof().evidence()
             : verdict.describeReason());
-    return new Result(verdict, slice);
+    Result result = new Result(verdict, slice);
+    if (unprovenHarm == null && followsHarm.test(verdict)) {
+      unprovenHarm = result;
+    }
+    return verdict.dismissesWitness() && unprovenHarm != null ? unprovenHarm : result;
   }
 
   private static boolean isReproduced(Result result) {

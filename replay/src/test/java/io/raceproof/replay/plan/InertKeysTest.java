@@ -2,6 +2,11 @@ package io.raceproof.replay.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.raceproof.protocol.config.Declarations;
+import io.raceproof.protocol.config.Dependency;
+import io.raceproof.protocol.config.Glob;
+import io.raceproof.protocol.config.Invariant;
+import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Resource;
 import java.util.List;
@@ -57,7 +62,59 @@ class InertKeysTest {
     TraceBuilder hit = buildTrace(2, "GET key -> oak").setExchange("/pay", "duplicate");
     Recording recording = new Recording(List.of(buildTrace(1, FILL).build(), hit.build()));
 
-    assertThat(new InertKeys(recording, recording.streamEvents().toList()).contains(KEY)).isFalse();
+    assertThat(
+            new InertKeys(recording, recording.streamEvents().toList(), Declarations.NONE)
+                .contains(KEY))
+        .isFalse();
+  }
+
+  @Test
+  void keepsATimeStampThatAnInvariantCovers() {
+    Declarations declarations =
+        new Declarations(
+            List.of(),
+            List.of(),
+            List.of(new Invariant("advances", new Glob("key"), "int(value) >= int(previous)")));
+    TraceBuilder stamp = buildTrace(1, "SET key 1800000000000 -> OK");
+
+    assertThat(isInert(stamp, Declarations.NONE)).isTrue();
+    assertThat(isInert(stamp, declarations)).isFalse();
+  }
+
+  @Test
+  void keepsAFillWhoseLoadIsADeclaredEffect() {
+    Dependency effect =
+        new Dependency(
+            new Glob("POST"),
+            new Glob("*/load"),
+            Dependency.Kind.EFFECT,
+            Dependency.IdempotencyKey.DEFAULT,
+            /* repeatable= */ true);
+    TraceBuilder fill = buildFill(buildTrace(1, "GET source -> oak"));
+
+    assertThat(isInert(fill, Declarations.NONE)).isTrue();
+    assertThat(isInert(fill, new Declarations(List.of(effect), List.of(), List.of()))).isFalse();
+  }
+
+  @Test
+  void keepsAFillWhoseCalleeWritesAfterItsResponse() {
+    TraceBuilder callee =
+        buildTrace(1, "GET source -> oak")
+            .addDetachedAccess(START_MICROS + 200, AccessType.WRITE, "charge", 70);
+
+    assertThat(isInert(buildFill(callee), Declarations.NONE)).isFalse();
+  }
+
+  private static TraceBuilder buildFill(TraceBuilder callee) {
+    return buildTrace(1, "MISS key")
+        .addCall(START_MICROS + 1, START_MICROS + 9, "/load", "oak")
+        .addCallee("prices", callee)
+        .addRedis(START_MICROS + 10, "SET key oak -> OK");
+  }
+
+  private static boolean isInert(TraceBuilder trace, Declarations declarations) {
+    Recording recording = new Recording(List.of(trace.build()));
+    return new InertKeys(recording, recording.streamEvents().toList(), declarations).contains(KEY);
   }
 
   @Test
@@ -90,7 +147,7 @@ class InertKeysTest {
   private static InertKeys findInertKeys(String first, String second) {
     Recording recording =
         new Recording(List.of(buildTrace(1, first).build(), buildTrace(2, second).build()));
-    return new InertKeys(recording, recording.streamEvents().toList());
+    return new InertKeys(recording, recording.streamEvents().toList(), Declarations.NONE);
   }
 
   private static List<Event> buildEvents(long traceId, String commands) {

@@ -1,6 +1,7 @@
 package io.raceproof.replay.plan;
 
 import io.raceproof.protocol.clock.Label;
+import io.raceproof.protocol.clock.StepPath;
 import io.raceproof.protocol.clock.TaskClock;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.config.Declarations;
@@ -134,6 +135,12 @@ public final class TraceBuilder {
         TaskClock.startBranch(clock.forkBranch()).nextLabel(), micros, type, key, summary);
   }
 
+  /** Adds a command that no caller waits for. */
+  TraceBuilder addDetachedAccess(long micros, AccessType type, String key, long value) {
+    return addCommand(
+        Label.of(StepPath.DETACHED_STEP, 1), micros, type, key, ValueSummary.ofNumber(value));
+  }
+
   private TraceBuilder addCommand(
       Label label, long micros, AccessType type, String key, ValueSummary summary) {
     ValueSummary before = type.isWrite() ? ValueSummary.UNKNOWN : summary;
@@ -227,6 +234,29 @@ public final class TraceBuilder {
         new Position(traceId, fork, startMicros, sentMicros, repliedMicros),
         createExchange("outside:80", uri, reply),
         List.of());
+  }
+
+  /**
+   * Makes {@code callee}, a trace with the same id, the work of {@code service} behind the last
+   * event, which must be a call.
+   */
+  public TraceBuilder addCallee(String service, TraceBuilder callee) {
+    StepPath callPath = getLastEvent().getPath();
+    for (Event event : callee.events) {
+      Position position = event.position();
+      Label label =
+          new Label(event.getPath().replacePrefix(StepPath.ROOT, callPath), List.of(), false);
+      events.add(
+          event
+              .withOrigin(
+                  event.origin().service().equals("shop")
+                      ? new Origin(0, service, "", "")
+                      : event.origin())
+              .withPosition(
+                  new Position(
+                      traceId, label, startMicros, position.startMicros(), position.endMicros())));
+    }
+    return this;
   }
 
   /** Adds a call whose request cannot be decoded. */

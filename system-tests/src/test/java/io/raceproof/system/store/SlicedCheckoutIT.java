@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.example.slice.CheckoutShop;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.sun.net.httpserver.HttpServer;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.system.ServiceFixture;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -117,6 +120,43 @@ class SlicedCheckoutIT extends ServiceFixture {
     awaitWhileRunning().until(() -> listKeys(saveFindings(), REPRODUCED).containsAll(scenarios));
 
     assertThat(listKeys(saveFindings(), "confirmed")).isEmpty();
+  }
+
+  @Test
+  void sliceClearsNoHarmInTheCodeThatItOmits() throws IOException {
+    startShop(catalog -> {});
+    HttpServer index =
+        HttpServer.create(
+            new InetSocketAddress(
+                InetAddress.getLoopbackAddress(), servicePort + CheckoutShop.INDEX_PORT_OFFSET),
+            0);
+    index.createContext(
+        "/",
+        exchange -> {
+          exchange.sendResponseHeaders(204, -1);
+          exchange.close();
+        });
+    index.start();
+    try (Jedis redis = new Jedis("127.0.0.1", redisPort)) {
+      awaitWhileRunning()
+          .until(
+              () ->
+                  raceOrders("shipped", 30, 30) == BALANCE
+                      && redis.llen("shipped-parcels:" + (nextId - 1)) == 2);
+      raceOrders("chain-pushed", 30, 40);
+    } finally {
+      index.stop(0);
+    }
+
+    List<String> keys = List.of("shipped-seen", "chain-pushed");
+    awaitWhileRunning()
+        .untilAsserted(
+            () -> {
+              JsonNode findings = saveFindings();
+              assertThat(listKeys(findings, "pending")).isSubsetOf("log");
+              assertThat(listKeys(findings, ".*")).containsAll(keys);
+            });
+    assertThat(listKeys(saveFindings(), "confirmed|anomaly|inconclusive")).containsAll(keys);
   }
 
   @Test
