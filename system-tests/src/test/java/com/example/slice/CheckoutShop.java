@@ -11,6 +11,8 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import redis.clients.jedis.HostAndPort;
@@ -46,6 +48,8 @@ public record CheckoutShop(RedisClient redis, HttpClient client, int firstPort, 
       "if redis.call('get', KEYS[1]) == ARGV[1] then redis.call('set', KEYS[1], ARGV[2]) return 1 end return 0";
   private static final int WORK_MILLIS = 300;
   private static final Semaphore TURN = new Semaphore(1);
+  private static final Map<String, Integer> AMOUNTS_BY_ID = new ConcurrentHashMap<>();
+  private static final Map<String, String> SETTINGS = new ConcurrentHashMap<>();
 
   private record Order(String scenario, String id, int amount) {
     String getKey(String suffix) {
@@ -127,6 +131,11 @@ public record CheckoutShop(RedisClient redis, HttpClient client, int firstPort, 
       case "allot" -> allotUnit(order);
       case "rank" -> redis.incr(order.getKey("-claims")) == 1 ? DONE : SOLD_OUT;
       case "ship" -> queueShipment(order);
+      case "claim" ->
+          AMOUNTS_BY_ID.computeIfAbsent(order.id, id -> order.amount) == order.amount
+              ? DONE
+              : SOLD_OUT;
+      case "tax" -> SETTINGS.computeIfAbsent("tax-rate", redis::get);
       case "admit" -> admitOnce(order);
       case "enter" -> enterTurn();
       case "leave" -> leaveTurn();
@@ -154,6 +163,14 @@ public record CheckoutShop(RedisClient redis, HttpClient client, int firstPort, 
           callService("wallet", "admit", order).equals(DONE)
               ? callService("ledger", "ship", order)
               : DONE;
+      case "claimed" ->
+          callService("wallet", "take", order).equals(REFUSED)
+              ? REFUSED
+              : callService("turns", "claim", order);
+      case "taxed" -> {
+        callService("ledger", "tax", order);
+        yield callService("wallet", "debit", order);
+      }
       case "stored" -> storeRank(order);
       case "lost" ->
           callService("fraud", "validate", order).equals(REFUSED)

@@ -49,8 +49,18 @@ public sealed interface Verdict {
    * Reporting#deriveState} makes it a report or an anomaly.
    *
    * @param minimizedCandidate what {@code proof} ran on, if that is not the job's own candidate
+   * @param missingOperation what the recording lacks for the validation of a report. Only a
+   *     sandbox's verdict has it, and its worker then repeats the replay
    */
-  record Reproduced(Proof proof, @Nullable Candidate minimizedCandidate) implements Verdict {
+  record Reproduced(
+      Proof proof,
+      @Nullable Candidate minimizedCandidate,
+      @Nullable OperationQuery missingOperation)
+      implements Verdict {
+    public Reproduced(Proof proof, @Nullable Candidate minimizedCandidate) {
+      this(proof, minimizedCandidate, null);
+    }
+
     public Reproduced(Proof proof) {
       this(proof, null);
     }

@@ -9,6 +9,7 @@ import io.raceproof.protocol.io.ProcessTrees;
 import io.raceproof.protocol.io.Timeline;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.protocol.witness.Candidate;
+import io.raceproof.protocol.witness.OperationQuery;
 import io.raceproof.protocol.witness.ReaderSource;
 import io.raceproof.replay.minimize.GuessingRerun;
 import io.raceproof.replay.minimize.MinimizingProver;
@@ -320,12 +321,14 @@ public final class SandboxHost {
 
   private Verdict.Reproduced redactProof(Candidate candidate, Verdict.Reproduced confirmed) {
     Candidate minimized = confirmed.minimizedCandidate();
+    OperationQuery query = confirmed.missingOperation();
     return new Verdict.Reproduced(
         OutputRedactor.redactProof(
             catalogSecrets,
             minimized == null ? candidate : minimized,
             RecordedBuilds.addImageDigests(confirmed.proof(), builds)),
-        minimized);
+        minimized,
+        query == null ? null : redactor.maskRecord(query, OperationQuery.class));
   }
 
   /** A rerun starts all services of {@code candidate}. */
@@ -338,7 +341,8 @@ public final class SandboxHost {
     return new Verdict.Reproduced(
         proof.withFetchedEvidence(
             proof.borrowedEvents(), testbed.getStartupReplies().listRecordings(services)),
-        confirmed.minimizedCandidate());
+        confirmed.minimizedCandidate(),
+        confirmed.missingOperation());
   }
 
   private Verdict replayWithRelocation(

@@ -12,6 +12,7 @@ import io.raceproof.replay.proof.PathComparison;
 import io.raceproof.replay.proof.ProvenCauses;
 import io.raceproof.replay.proof.Prover;
 import io.raceproof.replay.proof.VariantRunner;
+import io.raceproof.replay.proof.Veto;
 import io.raceproof.replay.redact.TokenAliases;
 import java.time.InstantSource;
 import java.util.LinkedHashSet;
@@ -55,7 +56,7 @@ public final class MinimizingProver {
     if (!(verdict instanceof Verdict.Reproduced confirmed)) {
       return RawVerdict.ofFinal(verdict);
     }
-    Optional<String> veto = prover.findVeto(confirmed.proof());
+    Optional<Veto> veto = prover.findVeto(confirmed.proof());
     RawVerdict unvetoed =
         new RawVerdict(
             verdict,

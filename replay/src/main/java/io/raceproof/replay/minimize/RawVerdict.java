@@ -2,6 +2,7 @@ package io.raceproof.replay.minimize;
 
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.Candidate;
+import io.raceproof.replay.proof.Veto;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -19,22 +20,24 @@ public record RawVerdict(Verdict verdict, @Nullable Minimization minimization) {
   }
 
   /** Returns this verdict with a proof that makes no report, before and after its minimization. */
-  public RawVerdict vetoReport(String reason) {
+  public RawVerdict vetoReport(Veto veto) {
     Minimization original = minimization;
     return new RawVerdict(
-        vetoReport(verdict, reason),
+        vetoReport(verdict, veto),
         original == null
             ? null
-            : new Minimization(
-                original.candidate, () -> vetoReport(original.action.get(), reason)));
+            : new Minimization(original.candidate, () -> vetoReport(original.action.get(), veto)));
   }
 
-  private static Verdict vetoReport(Verdict verdict, String reason) {
+  private static Verdict vetoReport(Verdict verdict, Veto veto) {
     return verdict instanceof Verdict.Reproduced reproduced
             && reproduced.proof().assessment() != null
         ? new Verdict.Reproduced(
-            reproduced.proof().withAssessment(reproduced.proof().assessment().vetoReport(reason)),
-            reproduced.minimizedCandidate())
+            reproduced
+                .proof()
+                .withAssessment(reproduced.proof().assessment().vetoReport(veto.reason())),
+            reproduced.minimizedCandidate(),
+            veto.missingOperation())
         : verdict;
   }
 }

@@ -113,7 +113,7 @@ public final class Prover {
    * Returns why {@code proof}, which {@link #proveCandidate} has just returned, must not make a new
    * report. See {@link ReportValidation}.
    */
-  public Optional<String> findVeto(Proof proof) {
+  public Optional<Veto> findVeto(Proof proof) {
     if (!SuspectJudge.isReport(proof) || provenCauses.isReported(proof)) {
       return Optional.empty();
     }
@@ -124,7 +124,7 @@ public final class Prover {
       wholeRace = passed.race().equals(race) ? null : passed.race();
       return Optional.empty();
     }
-    return Optional.of(((ReportValidation.Veto) result).reason());
+    return Optional.of((Veto) result);
   }
 
   /** Searches the bundle's requests for harm again, on whichever build the catalog has. */

@@ -1,14 +1,19 @@
 package io.raceproof.replay.proof;
 
 import io.raceproof.oracle.Judgment;
+import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.finding.Certificate;
 import io.raceproof.protocol.finding.Diagnosis;
 import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.SandboxException;
+import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.run.Run;
+import io.raceproof.protocol.run.RunStep;
 import io.raceproof.protocol.witness.ReaderSource;
+import io.raceproof.replay.plan.Events;
 import io.raceproof.replay.plan.ReplayPlan;
+import io.raceproof.replay.plan.ResponseShapes;
 import io.raceproof.replay.schedule.LiveSetGrewException;
 import io.raceproof.replay.schedule.RunContext;
 import io.raceproof.replay.schedule.RunResult;
@@ -21,6 +26,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,12 +43,10 @@ record ReportValidation(
     PlanExplorer explorer, ReaderSource readers, ReproducedRace race, Proof proof) {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReportValidation.class);
 
-  sealed interface Result {}
+  sealed interface Result permits Passed, Veto {}
 
   /** {@code race} has the widest plan that ran. */
   record Passed(ReproducedRace race) implements Result {}
-
-  record Veto(String reason) implements Result {}
 
   Result validateRace() {
     long startNanos = System.nanoTime();
@@ -83,9 +88,14 @@ record ReportValidation(
   }
 
   private static Veto createVeto(SandboxException failure) {
+    Verdict.Inconclusive doubt = failure.toVerdict();
+    LOGGER.debug("the whole requests did not run: {}", doubt.describeReason());
     return new Veto(
-        "the requests could not run with all of their services. "
-            + failure.toVerdict().describeReason());
+        "the requests could not run with all of their services, because "
+            + (doubt.missingOperation() == null
+                ? "one fails in the sandbox or has another build there; run raceproof doctor"
+                : "one needs a value or a reply that the recording lacks"),
+        doubt.missingOperation());
   }
 
   private Result validatePlan(ReplayPlan plan, ProcessReuse reuse) {
@@ -107,6 +117,10 @@ record ReportValidation(
   }
 
   private Result judgeRuns(RunContext context, ProcessReuse reuse) throws IOException {
+    if (context.plan().recording().hasBorrowedEvents()) {
+      // The validation that lacked those events may have left a wrong value in a cache.
+      context.testbed().restartProcesses();
+    }
     Runner runner = new Runner(context, reuse);
     ReferenceRuns references = new ReferenceRuns(runner);
     Certificate certificate = Objects.requireNonNull(proof.certificate());
@@ -118,8 +132,9 @@ record ReportValidation(
         Schedule.ofStepOrder(race.result().operations(), race.schedule().actorOrder());
     ReproducedRace whole =
         new ReproducedRace(context.plan(), reuse, schedule, runner.execute(schedule), race.limit());
-    // An added service may decide by its memory of the first run.
-    references.checkAllRepeatable();
+    if (reuse == ProcessReuse.WARM) {
+      checkMemory(context, runner, references);
+    }
     requireNoDoubt(whole.result());
     Judgment judgment =
         new TrialJudge(
@@ -129,6 +144,45 @@ record ReportValidation(
     return whole.result().feasible() && repeatsProof(judgment)
         ? checkStubs(whole)
         : new Veto("with all services of the requests running, " + describeJudgment(judgment));
+  }
+
+  /**
+   * Throws {@link StateLeakException} if an added service decides by its memory of earlier runs. A
+   * cache only saves reads. A service whose stub told the actors apart may have granted a claim in
+   * memory, which only a fresh process grants anew.
+   */
+  private void checkMemory(RunContext context, Runner runner, ReferenceRuns references)
+      throws IOException {
+    boolean mayHoldClaim = new DivergentReplies(race.plan(), race.result()).findRoute().isPresent();
+    for (List<Integer> order : references.listFullOrders(context.plan())) {
+      if (mayHoldClaim) {
+        context.testbed().restartProcesses();
+      }
+      Run repetition = runner.execute(Schedule.ofReference(order)).run();
+      if (!describeDecisions(repetition)
+          .equals(describeDecisions(references.getResult(order).run()))) {
+        throw new StateLeakException();
+      }
+    }
+  }
+
+  /** Describes the writes, the calls other than reads, and the replies to those and to clients. */
+  private Set<List<Object>> describeDecisions(Run run) {
+    return run.steps().stream()
+        .filter(
+            step ->
+                step.event().kind() == EventKind.CALL
+                    ? !Events.isReadingCall(step.event(), race.plan().declarations())
+                    : Events.isWrite(step.event())
+                        || step.execution() == RunStep.Execution.INJECTED)
+        .map(
+            step ->
+                List.<Object>of(
+                    step.stepKey(),
+                    Optional.of(step.event())
+                        .filter(Events::isHttpExchange)
+                        .map(ResponseShapes::describeShape)))
+        .collect(Collectors.toSet());
   }
 
   private static void requireNoDoubt(RunResult result) {
@@ -160,16 +214,11 @@ record ReportValidation(
     return diagnosis.resources().stream().map(KeyPattern::inferPattern).toList();
   }
 
+  /** A bundle keeps this text, so it has none of the recorded words that minimization replaces. */
   private static String describeJudgment(Judgment judgment) {
-    if (judgment instanceof Judgment.Anomalous anomaly) {
-      return "the proof does not hold for the outcome: " + anomaly.diagnosis().summary();
-    }
-    if (judgment instanceof Judgment.Undecided undecided) {
-      return "the outcome is undecided: " + undecided.reason();
-    }
-    return judgment instanceof Judgment.Benign benign
-        ? "the outcome is benign: " + benign.reason()
-        : "the schedule ends like a serial order";
+    return judgment instanceof Judgment.Harmless
+        ? "the schedule ends like a serial order"
+        : "the proof does not hold for the outcome";
   }
 
   private static Result checkStubs(ReproducedRace race) {

@@ -11,6 +11,7 @@ import io.raceproof.replay.plan.Planner;
 import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.plan.Scope;
 import io.raceproof.replay.plan.SubtreePlanner;
+import io.raceproof.replay.proof.Veto;
 import io.raceproof.sandbox.testbed.Testbed;
 import io.raceproof.stores.api.StoreSet;
 import java.util.Optional;
@@ -69,7 +70,8 @@ public record CallerBypass(
         .map(
             observed ->
                 observed.vetoReport(
-                    "the outcome depends on a caller that does not work in the sandbox; run raceproof doctor"));
+                    new Veto(
+                        "the outcome depends on a caller that does not work in the sandbox; run raceproof doctor")));
   }
 
   private static boolean isObserved(Verdict verdict) {

@@ -107,19 +107,22 @@ record CandidateProver(
     while (true) {
       Verdict verdict = replay.apply(candidate.withEvents(borrowedEvents));
       readers.checkLookups();
-      // A minimized verdict already has its fetched evidence, as tokens.
-      if (verdict instanceof Verdict.Reproduced confirmed
-          && confirmed.minimizedCandidate() == null) {
-        return new Verdict.Reproduced(
-            confirmed.proof().withFetchedEvidence(borrowedEvents, readers.listAnswers()));
-      }
       OperationQuery query =
-          verdict instanceof Verdict.Inconclusive doubt ? doubt.missingOperation() : null;
+          verdict instanceof Verdict.Inconclusive doubt
+              ? doubt.missingOperation()
+              : verdict instanceof Verdict.Reproduced vetoed ? vetoed.missingOperation() : null;
       while (query != null
           && (queries.size() == MAX_QUERY_COUNT
               || !queries.add(query)
               || !borrowedEvents.addAll(fetchEvents(query, candidate)))) {
         query = query.fallback();
+      }
+      // A minimized verdict already has its fetched evidence, as tokens.
+      if (query == null && verdict instanceof Verdict.Reproduced confirmed) {
+        return confirmed.minimizedCandidate() == null
+            ? new Verdict.Reproduced(
+                confirmed.proof().withFetchedEvidence(borrowedEvents, readers.listAnswers()))
+            : new Verdict.Reproduced(confirmed.proof(), confirmed.minimizedCandidate());
       }
       if (query == null) {
         return verdict.dismissesWitness() && !candidate.omissions().isEmpty()

@@ -114,12 +114,22 @@ class SlicedCheckoutIT extends ServiceFixture {
   @Test
   void safeguardOutsideTheSlicePreventsAReport() throws IOException {
     startShop(catalog -> {});
-    List<String> scenarios = List.of("ranked", "stored", "chain-limited");
+    List<String> scenarios = List.of("ranked", "stored", "claimed", "chain-limited");
     scenarios.forEach(scenario -> raceUntil(scenario, 60, 70, -30));
 
     awaitWhileRunning().until(() -> listKeys(saveFindings(), REPRODUCED).containsAll(scenarios));
 
     assertThat(listKeys(saveFindings(), "confirmed")).isEmpty();
+  }
+
+  /** The race's own traces lack the read, which a fresh process of the sibling makes. */
+  @Test
+  void validationFetchesWhatASiblingHasCachedInMemory() throws IOException {
+    startShop(catalog -> {});
+    sendOrder(URI.create("http://127.0.0.1:" + (servicePort + 4) + "/taxed/tax/1"), 0).join();
+    raceUntil("taxed", 30, 30, 70);
+
+    awaitWhileRunning().until(() -> listKeys(saveFindings(), "confirmed").contains("taxed"));
   }
 
   @Test
@@ -201,6 +211,7 @@ class SlicedCheckoutIT extends ServiceFixture {
     waitForPort(redisPort);
     try (Jedis redis = new Jedis("127.0.0.1", redisPort)) {
       redis.set("price", "1999");
+      redis.set("tax-rate", "19");
     }
     Map<String, Object> catalog = createCatalog(Map.of());
     List<String> services = CheckoutShop.SERVICES;
