@@ -8,10 +8,13 @@ import io.raceproof.controller.state.Job;
 import io.raceproof.controller.state.Recheck;
 import io.raceproof.controller.state.Report;
 import io.raceproof.controller.state.StateCommand;
+import io.raceproof.protocol.cluster.Member;
+import io.raceproof.protocol.cluster.Role;
 import io.raceproof.protocol.config.Configuration;
 import io.raceproof.protocol.finding.Harm;
 import io.raceproof.protocol.witness.ConsultedReaders;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +25,9 @@ import java.util.function.Supplier;
  * reader of its keys or may have offset an effect, so the other candidates are dropped without one.
  */
 final class RecheckScheduler {
+  /** How long a new leader keeps candidates for a collector that has not reported its sites. */
+  private static final Duration MAX_SITE_WAIT = Duration.ofHours(1);
+
   private record DueRecheck(String reportId, boolean required, ConsultedReaders readers) {}
 
   private final StateAccess access;
@@ -81,12 +87,26 @@ final class RecheckScheduler {
           }
         });
     for (DueRecheck recheck : due) {
-      (recheck.required || retries.hasUnconsultedSite(recheck.readers) ? queuedIds : droppedIds)
-          .add(recheck.reportId);
+      if (recheck.required || retries.hasUnconsultedSite(recheck.readers)) {
+        queuedIds.add(recheck.reportId);
+      } else if (now.isAfter(sitesKnownAt.plus(MAX_SITE_WAIT)) || knowsAllSites(now)) {
+        droppedIds.add(recheck.reportId);
+      }
     }
     if (!queuedIds.isEmpty() || !droppedIds.isEmpty()) {
       access.commitCommand(new StateCommand.UpdateRechecks(queuedIds, droppedIds, now));
     }
+  }
+
+  private boolean knowsAllSites(Instant now) throws IOException {
+    List<String> collectorIds =
+        access.callLocked(
+            state ->
+                state.getMembership().listNodes().stream()
+                    .filter(node -> node.roles().contains(Role.COLLECTOR))
+                    .map(Member::id)
+                    .toList());
+    return retries.countUnreported(collectorIds, now.minus(DELIVERY_DELAY)) == 0;
   }
 
   private static boolean hasJob(ControllerState state, Job first) {

@@ -49,6 +49,7 @@ final class RetryService implements ReaderRegistry {
 
   // Guarded by this object, so that matching sites does not hold the state's lock.
   private final Map<String, Long> cursorsByCollector = new HashMap<>();
+  private final Map<String, Instant> firstReportTimes = new HashMap<>();
   private final Set<ReaderSite> knownSites = new HashSet<>();
   private final List<ReaderSite> sites = new ArrayList<>();
 
@@ -73,6 +74,7 @@ final class RetryService implements ReaderRegistry {
       sites.clear();
       knownSites.clear();
       cursorsByCollector.clear();
+      firstReportTimes.clear();
       comparedCounts.clear();
     }
     if (page.fromCursor() == 0
@@ -83,12 +85,20 @@ final class RetryService implements ReaderRegistry {
         }
       }
       cursorsByCollector.put(collectorId, page.cursor());
+      firstReportTimes.putIfAbsent(collectorId, access.getTime());
     }
     return cursorsByCollector.getOrDefault(collectorId, 0L);
   }
 
   synchronized boolean hasUnconsultedSite(ConsultedReaders readers) {
     return sites.stream().anyMatch(readers::lacksSite);
+  }
+
+  /** Counts the collectors that had not begun to report their sites {@code before} that time. */
+  synchronized long countUnreported(List<String> collectorIds, Instant before) {
+    return collectorIds.stream()
+        .filter(id -> !firstReportTimes.getOrDefault(id, Instant.MAX).isBefore(before))
+        .count();
   }
 
   private synchronized int countSites() {

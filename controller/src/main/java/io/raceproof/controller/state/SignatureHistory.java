@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.raceproof.protocol.cluster.ReplayInputs;
 import io.raceproof.protocol.event.Site;
+import io.raceproof.protocol.finding.Assessment;
 import io.raceproof.protocol.finding.Evidence;
 import io.raceproof.protocol.finding.Finding;
 import io.raceproof.protocol.finding.FindingState;
@@ -111,11 +112,17 @@ public final class SignatureHistory {
             .filter(report -> !report.isWithdrawn())
             .map(
                 report ->
-                    report.isOpen() && !report.isProven()
+                    report.isOpen() && !report.isProven() && !isOffset(report)
                         ? ClassHistory.Sampling.ANOMALY
                         : ClassHistory.Sampling.REPORT)
             .orElse(ClassHistory.Sampling.CANDIDATE);
     return getClassHistory(witness).getDueMillis(idle, sampling);
+  }
+
+  /** Any later occurrence may lack the offset, so each must have its turn before it expires. */
+  private static boolean isOffset(Report report) {
+    Assessment assessment = report.getProof().assessment();
+    return assessment != null && assessment.offset();
   }
 
   /** Whether version 2, which does not sample reported signatures, drops {@code witness}. */

@@ -11,8 +11,10 @@ import io.raceproof.protocol.cluster.EmitterRegistration;
 import io.raceproof.protocol.cluster.EmitterRoster;
 import io.raceproof.protocol.cluster.FindingStore;
 import io.raceproof.protocol.cluster.LaterCalls;
+import io.raceproof.protocol.cluster.Member;
 import io.raceproof.protocol.cluster.ReaderRegistry;
 import io.raceproof.protocol.cluster.ReplayJob;
+import io.raceproof.protocol.cluster.Role;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.finding.Assessment;
@@ -28,6 +30,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class RecheckTest {
@@ -137,6 +140,36 @@ class RecheckTest {
     leader.completeJob(leaseAfter(66), new Verdict.Benign("a job repairs it"));
     assertThat(leader.getOnlyFinding().reason()).contains("withdrawn", "a job repairs it");
     postFinding(FindingState.BENIGN);
+  }
+
+  @Test
+  void newLeaderWaitsForTheSitesOfACollectorThatStartsLater() throws IOException {
+    Member collector =
+        new Member("collector", 1, Set.of(Role.COLLECTOR), "host", "http://host", "host:7450");
+    leader.submitCommand(new StateCommand.RegisterNode(collector).encode());
+    leader.readers = new ConsultedReaders(List.of(new Resource("redis", "stock:7", "")), Map.of());
+    replayNewWitness(createOutcome("overwritten", ProofKind.LOST_WRITE));
+    leader.startTerm();
+    assertThat(leaseAfter(90)).isNull();
+
+    leader
+        .getService(ReaderRegistry.class)
+        .reportReaderSites(
+            collector.id(),
+            new ReaderRegistry.SitePage(
+                List.of(new ReaderSite(1, "redis", new KeyTemplate("stock:{}", false), 1)), 0, 1));
+
+    assertThat(leaseAfter(1)).isNotNull();
+  }
+
+  @Test
+  void duplicateAfterManyRefundedOnesIsReplayedBeforeItExpires() throws IOException {
+    for (int count = 0; count < 10; count++) {
+      replayNewWitness(OFFSET);
+    }
+    leader.advanceSeconds(61);
+
+    assertThat(leader.offerWitness(Samples.createAnomalyAt(1, leader.now)).accepted()).isTrue();
   }
 
   @Test
