@@ -23,6 +23,9 @@ public final class Activation implements Resumption {
 
   @Nullable AsyncBranch resumedBranch;
 
+  /** The job that records this frame's operations if {@link #context} has no request. */
+  @Nullable RootTrace backgroundJob;
+
   /** Whether {@link #context} has all frames of a site, so that the stack need not be read. */
   boolean framesKnown;
 
@@ -127,6 +130,9 @@ public final class Activation implements Resumption {
       thread.top = outer;
     }
     endIteration();
+    if (backgroundJob != null) {
+      backgroundJob.end(Completion.REPLIED);
+    }
     if (resumedBranch != null) {
       AsyncContext.exitBranch(resumedBranch, this);
     }

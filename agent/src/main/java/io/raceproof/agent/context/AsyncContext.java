@@ -5,6 +5,7 @@ import io.raceproof.agent.memory.SampledAccount;
 import io.raceproof.agent.site.CallbackFrames;
 import io.raceproof.agent.site.FrameLists;
 import io.raceproof.protocol.event.CodeFrame;
+import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Site;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -426,6 +427,26 @@ public final class AsyncContext implements SampledAccount.Member, Resumption {
   /** Whether an operation without a task may start an implicit job, which blocks in a replay. */
   boolean mayStartJob() {
     return !branch.owner.isUnknown() && getTraceId() == 0 && !CallbackFrames.listFrames().isEmpty();
+  }
+
+  /**
+   * Returns the task of a job that lasts for the callback {@code top}, if the application has
+   * declared this context outside any request. A proof then knows the job as a possible repair.
+   * Returns null in a replay, where the start of a job would block an event loop.
+   */
+  @Nullable Task obtainBackgroundTask(Activation top) {
+    if (frames.isEmpty()
+        || AgentRuntime.getBackend().isReplay()
+        || !branch.owner.admitBackgroundOperation(Step.readClock())) {
+      return null;
+    }
+    if (top.backgroundJob == null) {
+      CodeFrame outermost = frames.get(frames.size() - 1);
+      top.backgroundJob =
+          RootTrace.startJob(
+              outermost.className() + "." + outermost.methodName() + Operation.SUBSCRIPTION_SUFFIX);
+    }
+    return top.backgroundJob.getTask();
   }
 
   void countUnrecordedOperation() {

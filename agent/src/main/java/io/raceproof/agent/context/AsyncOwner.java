@@ -14,6 +14,9 @@ final class AsyncOwner {
   /** Later work lies outside the analysis horizon of a request that has been answered. */
   private static final long MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(60);
 
+  /** For this long, the operations of a tree that start-up code created may only seed a store. */
+  private static final long START_UP_MICROS = TimeUnit.SECONDS.toMicros(3);
+
   /** Owns every branch past the limits of its parent or of the memory budget. */
   static final AsyncOwner OVERFLOW = new AsyncOwner(null, false);
 
@@ -24,6 +27,8 @@ final class AsyncOwner {
   final boolean detached;
 
   private final long createdNanos = System.nanoTime();
+  private final boolean createdAtStartUp = Tracer.isOnMainThread();
+  private volatile long firstOperationMicros;
   private volatile @Nullable Task task;
   private volatile boolean unknown;
   private volatile boolean polling;
@@ -103,7 +108,24 @@ final class AsyncOwner {
         && System.nanoTime() - createdNanos > MAX_AGE_NANOS;
   }
 
-  /** Reports an operation that is not recorded, because the tree has no trace. */
+  /**
+   * Returns whether an operation at {@code nowMicros} is a job's: nothing waits for the tree, no
+   * request feeds it, and it is past any start-up work.
+   */
+  boolean admitBackgroundOperation(long nowMicros) {
+    AsyncOwner root = getRoot();
+    if (!detached || isUnknown() || root.polling) {
+      return false;
+    }
+    if (root.firstOperationMicros == 0) {
+      root.firstOperationMicros = nowMicros;
+    }
+    return !root.createdAtStartUp
+        || nowMicros - root.firstOperationMicros >= START_UP_MICROS
+        || System.nanoTime() - root.createdNanos > MAX_AGE_NANOS;
+  }
+
+  /** Reports an operation that no replay can run, because the tree has no trace. */
   void countUnrecordedOperation() {
     Backend backend = AgentRuntime.getBackend();
     if (this == OVERFLOW) {

@@ -51,7 +51,7 @@ public final class Tracer {
         return task;
       } else if (!context.mayStartJob()) {
         context.countUnrecordedOperation();
-        return null;
+        return context.obtainBackgroundTask(top);
       }
     }
     Iteration iteration = top.iteration;
@@ -103,7 +103,11 @@ public final class Tracer {
     return activation != null
         && activation.iteration != null
         && activation.iteration.job() != null
-        && Thread.currentThread().getName().equals("main");
+        && isOnMainThread();
+  }
+
+  static boolean isOnMainThread() {
+    return Thread.currentThread().getName().equals("main");
   }
 
   /** Orders the current task, if any, after {@code work}. */

@@ -30,9 +30,17 @@ public record Operation(
   /** Occurs in the hints of a command that may write keys which its accesses omit. */
   public static final String UNMODELED_WRITES_HINT = "<unmodeled writes>";
 
+  /** Ends the name of a job that is one callback of a subscription outside any request. */
+  public static final String SUBSCRIPTION_SUFFIX = " (subscription)";
+
   public Operation(
       Protocol protocol, String target, Bytes request, Bytes response, Completion completion) {
     this(protocol, target, request, response, completion, Bytes.EMPTY);
+  }
+
+  /** Whether this is a job that no sandbox can start. */
+  public boolean isSubscriptionJob() {
+    return protocol == Protocol.JOB && target.endsWith(SUBSCRIPTION_SUFFIX);
   }
 
   public Operation withTarget(String replacement) {

@@ -163,7 +163,8 @@ final class ProbeRunner {
   }
 
   Optional<Duration> findJobPeriod(Event job) {
-    if (!context.testbed().canStartService(job.origin().service())) {
+    if (job.operation().isSubscriptionJob()
+        || !context.testbed().canStartService(job.origin().service())) {
       return Optional.empty();
     }
     startProcesses(new Probe(job.position().traceId(), Map.of()), Set.of());

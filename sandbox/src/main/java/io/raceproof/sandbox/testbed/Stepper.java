@@ -111,6 +111,11 @@ final class Stepper {
    * ended.
    */
   void startJob(ServiceProcess process, Event recordedEntry) {
+    if (recordedEntry.operation().isSubscriptionJob()) {
+      throw new SandboxException(
+          "a replay cannot start the job " + recordedEntry.operation().target(),
+          "run that work from a scheduled method");
+    }
     JobRun job =
         new JobRun(process, recordedEntry.operation().target(), recordedEntry.position().traceId());
     if (tryStartJob(job)) {

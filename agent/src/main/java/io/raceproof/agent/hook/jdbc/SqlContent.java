@@ -21,6 +21,7 @@ import io.raceproof.stores.sql.model.SqlStatement;
 import io.raceproof.stores.sql.model.SqlValue;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +57,13 @@ record SqlContent(
             ? classifier.predictAccesses(header.kind, redacted)
             : classifier.classifyRequest(
                 header.getEffectiveKind(), redacted, SqlCommand::countUnwatched);
+    if (completion == Completion.REPLIED && header.kind.executesStatements()) {
+      // A proof then knows a job with such a write as a possible repair.
+      accesses =
+          Stream.concat(accesses.stream(), classifier.listUnparsedWrites(redacted).stream())
+              .distinct()
+              .toList();
+    }
     return new EventContent(
         operation,
         TableAliases.resolveAccesses(accesses, redacted, header.identity, header.tables.links()),

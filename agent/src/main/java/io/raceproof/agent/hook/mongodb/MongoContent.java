@@ -9,6 +9,7 @@ import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Protocol;
+import io.raceproof.protocol.event.Resource;
 import io.raceproof.redaction.Redactor;
 import io.raceproof.redaction.mongodb.MongoRedaction;
 import io.raceproof.stores.mongodb.model.CollectionSchema;
@@ -18,8 +19,11 @@ import io.raceproof.stores.mongodb.model.MongoClassifier;
 import io.raceproof.stores.mongodb.model.MongoCommand;
 import io.raceproof.stores.mongodb.model.MongoHints;
 import io.raceproof.stores.mongodb.model.MongoKeys;
+import io.raceproof.stores.mongodb.model.Namespace;
 import io.raceproof.stores.mongodb.model.Replies;
 import io.raceproof.stores.mongodb.model.WireMessage;
+import io.raceproof.stores.mongodb.model.WriteTargets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -94,7 +98,7 @@ record MongoContent(
                         : Bytes.EMPTY,
                     command.hasUnmodeledWrites())
                 .toBytes());
-    List<Access> accesses = MongoClassifier.classifyCommand(getStore(), command, unwatched);
+    List<Access> accesses = listAccesses(request, command, unwatched);
     if (!viewSource.isEmpty()) {
       unwatched.accept("fields that the view " + command.getCollection() + " computes or renames");
       accesses =
@@ -113,17 +117,38 @@ record MongoContent(
     return new EventContent(operation, accesses, List.of());
   }
 
+  /**
+   * A write without a model accesses each collection that it changes, so that a proof knows its job
+   * as a possible repair. Like that of an insert, the access conflicts only with searches.
+   */
+  private List<Access> listAccesses(
+      WireMessage.Content request, MongoCommand command, Consumer<String> unwatched) {
+    List<Access> accesses =
+        new ArrayList<>(MongoClassifier.classifyCommand(getStore(), command, unwatched));
+    if (command.hasUnmodeledWrites()) {
+      for (Namespace target :
+          WriteTargets.listTargets(message.getNamespace().database(), request.command())) {
+        Resource collection =
+            new Resource(
+                MongoKeys.formatStore(endpoint.identity(), target.database()),
+                MongoKeys.formatCollectionKey(target.collection()),
+                "");
+        accesses.add(Access.of(collection, AccessType.APPEND));
+      }
+    }
+    return accesses;
+  }
+
   /** A transaction's writes take effect at its commit, and are lost claims otherwise. */
   private List<Access> listSettledAccesses(Redactor redactor, boolean committed) {
     Consumer<String> counted = description -> {};
     return settledWrites.stream()
         .flatMap(
-            write ->
-                MongoClassifier.classifyCommand(
-                    write.getStore(),
-                    write.redactCommand(write.message.decodeContent(), redactor, counted),
-                    counted)
-                    .stream())
+            write -> {
+              WireMessage.Content request = write.message.decodeContent();
+              MongoCommand command = write.redactCommand(request, redactor, counted);
+              return write.listAccesses(request, command, counted).stream();
+            })
         .filter(access -> access.type().isWrite())
         .map(access -> committed ? access : Access.of(access.resource(), AccessType.FAILED_CLAIM))
         .distinct()

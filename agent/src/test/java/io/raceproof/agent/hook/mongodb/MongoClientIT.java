@@ -42,7 +42,7 @@ class MongoClientIT {
           "delete",
           "abortTransaction FAILED_CLAIM",
           "aggregate READ",
-          "drop");
+          "drop APPEND");
 
   private static MongoServer server;
 

@@ -71,6 +71,22 @@ public final class SqlClassifier {
     return List.copyOf(accesses);
   }
 
+  /**
+   * Returns a write of each table that an unparsed statement names as its target. Like that of an
+   * insert, it conflicts only with searches.
+   */
+  public List<Access> listUnparsedWrites(List<Execution> executions) {
+    return executions.stream()
+        .filter(execution -> execution.model().kind() == StatementModel.Kind.UNPARSED)
+        .filter(execution -> !execution.result().isError())
+        .flatMap(execution -> UnparsedTargets.listTables(execution.statement().template()).stream())
+        .map(
+            table ->
+                createAccess(
+                    SqlKeys.formatKey(table, Map.of()), AccessType.APPEND, ValueSummary.UNKNOWN))
+        .toList();
+  }
+
   /** Whether neither the filters, the columns nor the returned rows exclude such a change. */
   public static boolean mayChangeResult(Execution write, Execution query) {
     StatementModel model = write.model();

@@ -107,6 +107,29 @@ class SqlClassifierTest {
     assertThat(createExecution(sql, ONE_ROW).model().scans().get(1).role()).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      UPDATE a SET n = 1; DELETE FROM shop.`B` | [a:*, b:*]
+      UPDATE a JOIN b ON a.id = b.id SET b.n = 1 | [a:*, b:*]
+      MERGE INTO t USING u s ON t.id = s.id WHEN MATCHED THEN UPDATE SET n = s.n | [t:*]
+      WITH gone AS (DELETE FROM a RETURNING *) SELECT * FROM b FOR UPDATE OF b | [a:*]
+      REFRESH MATERIALIZED VIEW CONCURRENTLY totals | [totals:*]
+      TRUNCATE TABLE totals | [totals:*]
+      ALTER TABLE a ADD FOREIGN KEY (b) REFERENCES b ON UPDATE CASCADE | []
+      CALL reserve(1) | []
+      UPDATE a SET n = 1 WHERE id = 1 | []
+      """)
+  void unparsedStatementWritesTheTablesThatItNamesAsTargets(String sql, String expected) {
+    assertThat(
+            classifier.listUnparsedWrites(List.of(createExecution(sql, ONE_ROW))).stream()
+                .map(access -> access.resource().key())
+                .toList())
+        .hasToString(expected);
+  }
+
   @Test
   void writeTakesEffectAtCommit() {
     String sql = "UPDATE stock SET n = 4 WHERE id = 7";
