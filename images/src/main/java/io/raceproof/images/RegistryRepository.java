@@ -155,6 +155,16 @@ final class RegistryRepository implements ImageRepository {
     if (status == 404) {
       return ImageException.ofMissingContent("the registry " + registry + " does not have it");
     }
+    if (failure instanceof RegistryAuthenticationFailedException) {
+      // Its message quotes the request's parameters, and its causes the token service's reply.
+      return new IOException(
+          "the token service of the registry "
+              + registry
+              + " gave no token"
+              + (status == 0
+                  ? " (" + Throwables.getRootCause(failure).getClass().getSimpleName() + ")"
+                  : " (HTTP " + status + ")"));
+    }
     String detail = String.valueOf(Throwables.getRootCause(failure).getMessage());
     if (failure instanceof InsecureRegistryException) {
       return new IOException(

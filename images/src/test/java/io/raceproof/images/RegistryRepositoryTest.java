@@ -39,6 +39,7 @@ class RegistryRepositoryTest extends ImageFixture {
   private ImageName name;
   private Blob layer;
   private volatile boolean overloaded;
+  private volatile boolean tokenOmitted;
 
   @BeforeAll
   static void createCertificate(@TempDir Path keyDirectory) throws Exception {
@@ -124,6 +125,21 @@ class RegistryRepositoryTest extends ImageFixture {
         .hasMessageContaining("503");
   }
 
+  @Test
+  void replyWithoutATokenIsReportedWithoutTheIdentityToken() throws IOException {
+    tokenOmitted = true;
+    Files.writeString(
+        directory.resolve("config.json"),
+        "{\"auths\": {\"%s\": {\"auth\": \"%s\", \"identitytoken\": \"refresh-6f1d\"}}}"
+            .formatted(registry, LOGIN));
+
+    assertThatThrownBy(this::pullLatest)
+        .isExactlyInstanceOf(IOException.class)
+        .hasMessageNotContaining("refresh-6f1d")
+        .hasMessageContaining("gave no token")
+        .hasNoCause();
+  }
+
   /** The upper-case name reaches this test's server, and gets the rules of a remote registry. */
   @Test
   void remoteRegistryNeedsATrustedCertificateAndIsRetriedOnlyBriefly() {
@@ -157,6 +173,8 @@ class RegistryRepositoryTest extends ImageFixture {
     String authorization = exchange.getRequestHeaders().getFirst("Authorization");
     if (overloaded) {
       sendReply(exchange, 503, "{}".getBytes(UTF_8));
+    } else if (path.equals("/token") && tokenOmitted) {
+      sendReply(exchange, 200, "{}".getBytes(UTF_8));
     } else if (path.equals("/token")) {
       sendReply(
           exchange,
