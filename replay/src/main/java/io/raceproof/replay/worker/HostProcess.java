@@ -226,7 +226,7 @@ final class HostProcess implements AutoCloseable {
    * processes. Returns false if the host must be replaced. The next request needs {@code services}.
    */
   boolean updateBuilds(Map<String, ServiceEntry> catalog, Collection<String> services) {
-    if (!process.isAlive() || !builds.hasCurrentSchemas(catalog)) {
+    if (!process.isAlive() || !builds.hasCurrentSchemas(catalog) || exposesPrivatePath()) {
       return false;
     }
     Set<String> changedServices = builds.listChangedServices(catalog, services);
@@ -254,6 +254,17 @@ final class HostProcess implements AutoCloseable {
     } finally {
       offeredPaths = Set.of();
       killTask.cancel(false);
+    }
+  }
+
+  /** A mount can hide only a path that exists, and an overlay shows one that is created later. */
+  private boolean exposesPrivatePath() {
+    try {
+      return options.isolation() != Isolation.NONE
+          && mounts.exposesAny(options.privatePaths().get());
+    } catch (IOException | UncheckedIOException e) {
+      LOGGER.debug("cannot list the private paths", e);
+      return true;
     }
   }
 

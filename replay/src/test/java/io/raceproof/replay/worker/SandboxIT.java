@@ -207,6 +207,22 @@ class SandboxIT {
     }
   }
 
+  @Test
+  void privateFileThatAppearsAfterTheStartIsHidden() throws IOException {
+    assumeTrue(Isolation.detectAvailable() != Isolation.NONE);
+    Path login = Files.createDirectory(directory.resolve("docker")).resolve("config.json");
+    replaceFile(directory.resolve("start.sh"), "echo sees $(cat docker/*).");
+    Configuration configuration = createConfiguration(directory, "sh", "start.sh");
+
+    try (Sandbox sandbox = new Sandbox(createOptions().withPrivatePaths(() -> List.of(login)))) {
+      sandbox.checkService("service", configuration, ReaderSource.NONE);
+      Files.writeString(login, "registry-login");
+
+      assertThat(sandbox.checkService("service", configuration, ReaderSource.NONE).detail())
+          .contains("sees .");
+    }
+  }
+
   private static List<String> listNames(Path parent) throws IOException {
     try (Stream<Path> paths = Files.list(parent)) {
       return paths.map(path -> path.getFileName().toString()).sorted().toList();

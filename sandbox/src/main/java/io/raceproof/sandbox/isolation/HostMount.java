@@ -88,7 +88,7 @@ record HostMount(Kind kind, Path path) {
     return mounts;
   }
 
-  private static Set<Path> resolveExisting(Collection<Path> paths) throws IOException {
+  static Set<Path> resolveExisting(Collection<Path> paths) throws IOException {
     Set<Path> realPaths = new HashSet<>();
     for (Path path : paths) {
       if (path.isAbsolute() && Files.exists(path)) {

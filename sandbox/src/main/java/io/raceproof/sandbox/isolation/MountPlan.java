@@ -4,14 +4,23 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 
 /** The host's files as a sandbox would see them if it started now. Immutable. */
 public final class MountPlan {
   private final List<HostMount> mounts;
+  private final Set<Path> knownPrivatePaths;
 
   /** The parameters are those of {@link Isolation#wrapCommand}. */
   public MountPlan(Collection<Path> visiblePaths, PrivatePaths privatePaths) throws IOException {
+    knownPrivatePaths = HostMount.resolveExisting(privatePaths.hiddenPaths());
     mounts = HostMount.planMounts(visiblePaths, privatePaths);
+  }
+
+  /** Whether one of {@code privatePaths} has come into existence where this plan shows it. */
+  public boolean exposesAny(Collection<Path> privatePaths) throws IOException {
+    return HostMount.resolveExisting(privatePaths).stream()
+        .anyMatch(path -> !knownPrivatePaths.contains(path) && showsPath(path));
   }
 
   public boolean hasSameMounts(MountPlan other) {

@@ -41,6 +41,10 @@ public final class SecretMask {
   private static final Pattern SECRET_OPTION =
       Pattern.compile("(?is)--?[\\w.-]{0,80}" + SECRET_WORD + "[\\w.-]{0,40}(?:=(.*))?");
 
+  private static final Pattern RANDOM_WORD =
+      Pattern.compile(
+          "(?<![A-Za-z0-9+/])(?=[A-Za-z+/]*+\\d)(?=[\\d+/]*+[A-Za-z])[A-Za-z0-9+/]{12,}+");
+
   private static final Pattern URL_PASSWORD =
       Pattern.compile("(?s)[\\w:+=.-]+://[^/:@\\s]*:([^?;]+)@.*");
 
@@ -124,12 +128,22 @@ public final class SecretMask {
     URL_PASSWORD.matcher(value).results().forEach(match -> addSecret(match.group(1), MASK));
   }
 
-  /** A file of one line is a single value, as a mounted secret is. */
+  /**
+   * A file of one line is a single value, as a mounted secret is. In a longer file, so is each line
+   * and each random word.
+   */
   private void addFile(String path, String text) {
     if (text.strip().lines().count() == 1) {
       addVariable(path, text.strip());
     } else {
-      text.lines().forEach(this::addEmbeddedSecrets);
+      for (String line : text.lines().map(String::strip).toList()) {
+        addEmbeddedSecrets(line);
+        if ((line.length() >= MIN_VALUE_LENGTH || SECRET_NAME.matcher(path).find())
+            && line.chars().anyMatch(Character::isLetterOrDigit)) {
+          addSecret(line, "${" + path + "}");
+        }
+        RANDOM_WORD.matcher(line).results().forEach(word -> addSecret(word.group(), MASK));
+      }
     }
   }
 

@@ -97,4 +97,20 @@ class SecretMaskTest {
     assertThat(new SecretMask(entry).maskLine("a1-Tail7 b2-Tail7 c3-Tail7 shop-pool"))
         .isEqualTo("${TOKEN} *** ${/signing} shop-pool");
   }
+
+  @Test
+  void masksEachLineAndRandomWordOfALongerFile() {
+    Map<String, String> files =
+        Map.of(
+            "/mounted/ring",
+            "wq8zr2lmv0tk4hxe\r\nopen sesame now\r\nshop b7nc1ypd5gs9aufj\r\n}\r\n");
+    ServiceEntry entry =
+        new ServiceEntry(List.of("run"), Map.of(), "/", null, null, Duration.ZERO, Map.of())
+            .withImage(new ImageEntry(new ImageName("oci:/unused", ""), true, null, files));
+
+    assertThat(
+            new SecretMask(entry)
+                .maskLine("{wq8zr2lmv0tk4hxe, open sesame now, b7nc1ypd5gs9aufj, shop }"))
+        .isEqualTo("{***, ${/mounted/ring}, ***, shop }");
+  }
 }
