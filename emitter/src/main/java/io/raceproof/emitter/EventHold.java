@@ -52,6 +52,14 @@ public interface EventHold {
     return 0;
   }
 
+  /**
+   * Whether a released hold never lets the content of {@code event} leave, because redaction could
+   * not read what may name a secret in it.
+   */
+  default boolean withholdsContent(Event event) {
+    return false;
+  }
+
   /** Returns the event to send. It is also called before an outline is sent. */
   default Event reviseEvent(Event event) {
     return event;

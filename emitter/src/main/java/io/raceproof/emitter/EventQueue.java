@@ -182,7 +182,9 @@ final class EventQueue {
         consumer.accept(
             WithheldContents.removeLongNumbers(built.hold.reviseEvent(built.event)),
             EventPart.OUTLINE);
-        withheld.addEvent(built.event, built.hold, built.sizeBytes, nowMicros);
+        if (!built.hold.isReleased() || !built.hold.withholdsContent(built.event)) {
+          withheld.addEvent(built.event, built.hold, built.sizeBytes, nowMicros);
+        }
       }
       case DROP -> dropListener.accept(built.hold.reviseEvent(built.event));
       case KEEP -> {
@@ -196,6 +198,9 @@ final class EventQueue {
   private Action chooseAction(BuiltEvent built, long nowMicros) {
     boolean overdue = built.event.position().endMicros() < nowMicros - EventHold.TIMEOUT_MICROS;
     if (built.hold.isReleased()) {
+      if (built.hold.withholdsContent(built.event)) {
+        return built.hold.requiresRelease() ? Action.DROP : Action.SEND_OUTLINE;
+      }
       return Action.SEND;
     }
     return overdue

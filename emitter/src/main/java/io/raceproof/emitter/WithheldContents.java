@@ -77,7 +77,11 @@ final class WithheldContents {
       if (hold.isReleased()) {
         entries.remove();
         totalBytes -= group.sizeBytes;
-        group.events.forEach(event -> consumer.accept(hold.reviseEvent(event)));
+        for (Event event : group.events) {
+          if (!hold.withholdsContent(event)) {
+            consumer.accept(hold.reviseEvent(event));
+          }
+        }
       }
     }
   }

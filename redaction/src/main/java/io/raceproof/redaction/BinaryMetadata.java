@@ -5,8 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.raceproof.payload.format.Ascii;
 import io.raceproof.payload.format.Base64Format;
+import io.raceproof.payload.protobuf.GrpcMapping;
 import io.raceproof.payload.protobuf.MessageSchema;
 import io.raceproof.payload.protobuf.SchemaResolver;
+import io.raceproof.payload.protobuf.WireField;
+import io.raceproof.protocol.codec.Bytes;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.Objects;
@@ -43,11 +46,31 @@ final class BinaryMetadata {
             ? Objects.requireNonNullElse(
                 redactor.redactMessage(STATUS, type -> findDetailSchema(type, resolver), content),
                 new byte[0])
-            : redactor.redactBinaryHeader(name, content);
+            : redactContent(name, content, resolver, redactor);
     // Outside gRPC, the value may only resemble Base64.
     return Arrays.equals(redacted, content)
         ? redactor.redactTextHeader(name, value)
         : Base64.getEncoder().withoutPadding().encodeToString(redacted);
+  }
+
+  /** By gRPC's convention, the key of a message is the full name of its type, in lower case. */
+  private static byte[] redactContent(
+      String name, byte[] content, SchemaResolver resolver, Redactor redactor) {
+    String typeName =
+        name.startsWith(GrpcMapping.TRAILER_PREFIX)
+            ? name.substring(GrpcMapping.TRAILER_PREFIX.length())
+            : name;
+
+    MessageSchema schema =
+        typeName.equals("google.rpc.errorinfo") ? ERROR_INFO : findDetailSchema(typeName, resolver);
+    if (WireField.parseMessage(Bytes.wrap(content)) == null
+        || (schema == null && !typeName.contains("."))) {
+      return redactor.redactBinaryHeader(name, content);
+    }
+    return schema == null
+        ? redactor.redactUnknownMessage(content)
+        : Objects.requireNonNullElse(
+            redactor.redactMessage(schema, resolver, content), new byte[0]);
   }
 
   private static boolean isText(byte[] content) {

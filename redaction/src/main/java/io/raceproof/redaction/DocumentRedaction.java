@@ -11,12 +11,14 @@ import io.raceproof.payload.format.EmbeddedDocuments.Range;
 import io.raceproof.payload.format.Envelopes;
 import io.raceproof.payload.format.Format;
 import io.raceproof.payload.format.NestingBudget;
+import io.raceproof.payload.token.Shapes;
 import io.raceproof.payload.token.Tokenizer;
 import io.raceproof.redaction.EntryCredentials.Source;
 import io.raceproof.redaction.NameClassifier.Name;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,13 @@ import org.jspecify.annotations.Nullable;
  * of a range, or null if nothing in it is replaced. Not thread-safe.
  */
 class DocumentRedaction implements DocumentVisitor, Envelopes.ContentRewriter {
+  /** No buffer or limit cuts a shorter document, so that is only a text with a bracket. */
+  private static final int MIN_CUT_LENGTH = 512;
+
+  private static final Pattern DOUBLE =
+      Pattern.compile("\\d{1,20}\\.\\d{1,20}(?:[eE]\\+?\\d{1,2})?");
+  private static final double MAX_EXACT_INTEGER = 0x1p53;
+
   final Tokenizer tokenizer;
   final NameClassifier names;
   final EntryCredentials credentials;
@@ -45,6 +54,9 @@ class DocumentRedaction implements DocumentVisitor, Envelopes.ContentRewriter {
     @Nullable Name currentName;
     Sensitivity own = Sensitivity.NONE;
     Sensitivity current = Sensitivity.NONE;
+
+    /** What an enum says about the fields with a name such as {@code value}, and about no id. */
+    Sensitivity valueLabel = Sensitivity.NONE;
 
     Container(@Nullable Container parent) {
       this.parent = parent;
@@ -261,6 +273,7 @@ class DocumentRedaction implements DocumentVisitor, Envelopes.ContentRewriter {
     container.own = sensitivity;
     container.current = sensitivity;
     container.currentName = null;
+    container.valueLabel = Sensitivity.NONE;
   }
 
   @Override
@@ -286,6 +299,13 @@ class DocumentRedaction implements DocumentVisitor, Envelopes.ContentRewriter {
       scanner = new CleanJsonScanner(this, text, end);
     }
     return scanner.skipChildren(start, named);
+  }
+
+  @Override
+  public void markPrematureEnd(int length) {
+    if (length >= MIN_CUT_LENGTH && budget.isInOutermostDocument()) {
+      credentials.markUnread(UnreadContent.PART);
+    }
   }
 
   @Override
@@ -332,13 +352,38 @@ class DocumentRedaction implements DocumentVisitor, Envelopes.ContentRewriter {
     Name name = names.classifyName(text, start, end);
     container.currentName = name;
     container.current = resolveSensitivity(name);
-    return name.plain ? null : new TextRedaction(this, text, start, end).replaceRecognized();
+    if (name.plain) {
+      return null;
+    }
+    byte[] redacted = new TextRedaction(this, text, start, end).replaceRecognized();
+    return redacted != null || end - start < Sensitivity.MIN_TOKEN_LENGTH
+        ? redacted
+        : redactTokenKeys(text, start, end);
+  }
+
+  /** Handles a map whose keys are tokens: {@code {"sessions": {X: 7}}} or {@code "sessions.X"}. */
+  private byte @Nullable [] redactTokenKeys(byte[] text, int start, int end) {
+    Edits edits = new Edits(text, start, end);
+    Sensitivity parent = container.own;
+    for (int index = start; index < end; ) {
+      int segmentEnd = Ascii.findText(text, index, end, ".");
+      if ((parent == Sensitivity.SESSION
+              || parent == Sensitivity.TOKEN
+              || parent == Sensitivity.SECRET)
+          && Shapes.countDigits(text, index, segmentEnd) > 0) {
+        edits.replaceRange(
+            index, segmentEnd, redactScalar(Sensitivity.LINK, text, index, segmentEnd));
+      }
+      parent = segmentEnd == end ? parent : names.classifyName(text, index, segmentEnd).sensitivity;
+      index = segmentEnd + 1;
+    }
+    return edits.buildResult();
   }
 
   private Sensitivity resolveSensitivity(Name name) {
     Sensitivity inherited = container.own;
     if (inherited == Sensitivity.CONFIGURED || name.sensitivity == Sensitivity.INHERITED) {
-      return inherited;
+      return container.valueLabel.compareTo(inherited) > 0 ? container.valueLabel : inherited;
     } else if (names.hasConfiguredNames()
         && container.parent != null
         && container.parent.currentName != null
@@ -385,6 +430,22 @@ class DocumentRedaction implements DocumentVisitor, Envelopes.ContentRewriter {
     return null;
   }
 
+  @Override
+  public void announceConstant(String name, String constant) {
+    Sensitivity label = names.classifyName(name);
+    // A field such as credential_type is otherwise a measure.
+    if (label == Sensitivity.LABEL
+        || label == Sensitivity.TYPE_LABEL
+        || name.endsWith("_type")
+        || name.endsWith("_kind")) {
+      Sensitivity labeled = names.classifyName(constant);
+      if (labeled.isSensitiveUnder(Sensitivity.TYPE_LABEL)
+          && labeled.compareTo(container.valueLabel) > 0) {
+        container.valueLabel = labeled;
+      }
+    }
+  }
+
   /** Handles {@code {"name": "pin", "value": 1234}} and {@code <field name="pin">}. */
   private void applyLabel(Sensitivity label, byte[] text, int start, int end) {
     if (container.own == Sensitivity.CONFIGURED || Ascii.findText(text, start, end, " ") < end) {
@@ -397,9 +458,28 @@ class DocumentRedaction implements DocumentVisitor, Envelopes.ContentRewriter {
     }
   }
 
+  /** Returns the digits of a whole number that is written as a double, as {@code 4821.0} is. */
+  private static byte @Nullable [] findInteger(byte[] text, int start, int end) {
+    String number = new String(text, start, end - start, ISO_8859_1);
+    if (!DOUBLE.matcher(number).matches()) {
+      return null;
+    }
+    double value = Double.parseDouble(number);
+    return value == Math.rint(value) && value < MAX_EXACT_INTEGER
+        ? Long.toString((long) value).getBytes(ISO_8859_1)
+        : null;
+  }
+
   /** An exponent stays, so that the token is a number too. */
   private byte @Nullable [] redactNumber(Sensitivity sensitivity, byte[] text, int start, int end) {
     int mantissaEnd = Ascii.findAny(text, start, end, "eE");
+    byte[] integer =
+        sensitivity.isSensitive() || mantissaEnd < end ? findInteger(text, start, end) : null;
+    byte[] token = integer == null ? null : redactScalar(sensitivity, integer, 0, integer.length);
+    if (token != null) {
+      return Double.toString(Double.parseDouble(new String(token, ISO_8859_1)))
+          .getBytes(ISO_8859_1);
+    }
     Edits edits = new Edits(text, start, end);
     edits.replaceRange(start, mantissaEnd, redactScalar(sensitivity, text, start, mantissaEnd));
     return edits.buildResult();

@@ -26,7 +26,15 @@ public final class EntryCredentials {
   private static final int MIN_LENGTH = SecretFilter.PREFIX_LENGTH;
   private static final int MIN_WORD_LENGTH = 6;
   private static final int MIN_UNIQUE_WORD_LENGTH = 12;
+
+  /** A longer secret has its own capacity, because matching it in the overflow filter is slow. */
   private static final int MAX_LENGTH = 1024;
+
+  private static final int MAX_LONG_SECRET_BYTES = 64 << 10;
+
+  /** The index of the long secrets' bytes, after those of the sources. */
+  private static final int LONG_SECRET_INDEX = Source.COUNT;
+
   private static final int MAX_BYTES_PER_SOURCE = 4096;
   private static final int OVERHEAD_BYTES = 96;
   private static final byte[] HEADER_SEPARATORS =
@@ -36,7 +44,7 @@ public final class EntryCredentials {
   static final EntryCredentials NONE = new EntryCredentials("");
 
   static {
-    int[] fullSources = new int[Source.COUNT];
+    int[] fullSources = new int[LONG_SECRET_INDEX + 1];
     Arrays.fill(fullSources, MAX_BYTES_PER_SOURCE);
     NONE.secrets = new Secrets(List.of(), SecretFilter.EMPTY, null, fullSources);
   }
@@ -47,17 +55,19 @@ public final class EntryCredentials {
   private final @Nullable Tokenizer tokenizer;
 
   private volatile Secrets secrets = Secrets.NONE;
+  private volatile UnreadContent unread = UnreadContent.NONE;
 
   /** All that is known at one time. It is replaced as a whole, so that readers take no lock. */
   private static final class Secrets {
     static final Secrets NONE =
-        new Secrets(List.of(), SecretFilter.EMPTY, null, new int[Source.COUNT]);
+        new Secrets(List.of(), SecretFilter.EMPTY, null, new int[LONG_SECRET_INDEX + 1]);
 
     final List<Credential> credentials;
     final SecretFilter filter;
     final @Nullable OverflowFilter overflow;
     final int[] bytesBySource;
     final int totalBytes;
+    final int overflowCount;
 
     Secrets(
         List<Credential> credentials,
@@ -67,6 +77,7 @@ public final class EntryCredentials {
       this.credentials = credentials;
       this.filter = filter;
       this.overflow = overflow;
+      overflowCount = overflow == null ? 0 : overflow.getSecretCount();
       this.bytesBySource = bytesBySource;
       int sum = 0;
       for (int byteCount : bytesBySource) {
@@ -140,9 +151,14 @@ public final class EntryCredentials {
     // Three digits equal some quantity too often.
     if (length == token.length
         && length >= (Ascii.isDigit(text[start]) ? MIN_LENGTH + 1 : MIN_LENGTH)
-        && length <= MAX_LENGTH
         && (tokenizer != null || hasCapacity(source))
         && JsonWebTokens.matchToken(text, start, end) != end) {
+      if (length > MAX_LENGTH && !hasLongSecretCapacity(length)) {
+        if (source != Source.DATA && findToken(text, start, end) == null) {
+          markUnread(UnreadContent.PART);
+        }
+        return;
+      }
       addWithOtherForms(
           new Credential(
               new String(text, start, length, ISO_8859_1), new String(token, ISO_8859_1), source));
@@ -182,6 +198,10 @@ public final class EntryCredentials {
     return secrets.bytesBySource[source.index] < MAX_BYTES_PER_SOURCE;
   }
 
+  private boolean hasLongSecretCapacity(int length) {
+    return secrets.bytesBySource[LONG_SECRET_INDEX] + 2L * length <= MAX_LONG_SECRET_BYTES;
+  }
+
   private synchronized void addCredential(Credential added) {
     Secrets known = secrets;
     for (Credential credential : known.credentials) {
@@ -189,10 +209,13 @@ public final class EntryCredentials {
         return;
       }
     }
-    if (!hasCapacity(added.source)) {
+    int length = added.secret.length();
+    if (length <= MAX_LENGTH && !hasCapacity(added.source)) {
       addOverflow(added);
       return;
     }
+    int[] bytesBySource = known.addBytes(added.source, OVERHEAD_BYTES);
+    bytesBySource[length > MAX_LENGTH ? LONG_SECRET_INDEX : added.source.index] += 2 * length;
     List<Credential> extended = new ArrayList<>(known.credentials);
     extended.add(added);
     secrets =
@@ -200,7 +223,7 @@ public final class EntryCredentials {
             extended,
             known.filter.withSecret(added.secret.getBytes(ISO_8859_1)),
             known.overflow,
-            known.addBytes(added.source, OVERHEAD_BYTES + 2 * added.secret.length()));
+            bytesBySource);
   }
 
   private void addOverflow(Credential added) {
@@ -237,6 +260,24 @@ public final class EntryCredentials {
     return secrets.totalBytes;
   }
 
+  /** Returns a number that grows whenever a name reveals a secret. */
+  public int measureNamedSecrets() {
+    Secrets known = secrets;
+    return known.totalBytes - known.bytesBySource[Source.SHAPE.index] + known.overflowCount;
+  }
+
+  public void markUnread(UnreadContent content) {
+    if (tokenizer != null) {
+      synchronized (this) {
+        unread = content.compareTo(unread) > 0 ? content : unread;
+      }
+    }
+  }
+
+  public UnreadContent getUnreadContent() {
+    return unread;
+  }
+
   /** Returns an object that stays the same until another secret is found. */
   public Object getRevision() {
     return secrets;
@@ -252,13 +293,15 @@ public final class EntryCredentials {
    */
   public boolean hasLateCredentials() {
     Secrets known = secrets;
-    return known.totalBytes > known.bytesBySource[Source.REQUEST_HEADER.index];
+    return known.totalBytes > known.bytesBySource[Source.REQUEST_HEADER.index]
+        || unread != UnreadContent.NONE;
   }
 
   /** Whether the entry may have computed a secret from its random values. */
   boolean hasIssuableCredentials() {
     int[] bytesBySource = secrets.bytesBySource;
-    return bytesBySource[Source.RESPONSE_HEADER.index] + bytesBySource[Source.FIELD.index] > 0;
+    return bytesBySource[Source.RESPONSE_HEADER.index] + bytesBySource[Source.FIELD.index] > 0
+        || unread.compareTo(UnreadContent.PART) >= 0;
   }
 
   boolean mayOccurIn(byte[] text, int start, int end) {

@@ -53,7 +53,28 @@ public final class EventScrubber {
   }
 
   public Event scrubEvent(Event event) {
-    Operation operation = event.operation();
+    return scrubEvent(event, event.operation());
+  }
+
+  /** As {@link #scrubEvent(Event)}, and also inside the encodings of the event's {@code values}. */
+  public Event scrubEncodedValues(Event event, OperationValues values) {
+    return scrubEvent(event, values.rewriteValues(event, this::scrubValue, this::scrubValue));
+  }
+
+  /** An operation may itself encode a value, as SQL does with binary data and line breaks. */
+  private byte[] scrubValue(byte[] value) {
+    byte[] scrubbed = scrubNestedTexts(value);
+    return value.length < Sensitivity.MIN_TOKEN_LENGTH
+        ? scrubbed
+        : credentials.replaceOccurrences(scrubbed);
+  }
+
+  private byte[] scrubNestedTexts(byte[] value) {
+    return NestedTexts.rewriteTexts(value, credentials::replaceOccurrences);
+  }
+
+  /** {@code operation} replaces that of {@code event}. */
+  private Event scrubEvent(Event event, Operation operation) {
 
     Operation scrubbed =
         new Operation(
@@ -66,7 +87,7 @@ public final class EventScrubber {
             operation.completion(),
             scrubBytes(operation.seedHints()));
     recordUuids(scrubbed.request().unwrap());
-    boolean contentChanged = !scrubbed.equals(operation);
+    boolean contentChanged = !scrubbed.equals(event.operation());
     return event
         .withOperation(scrubbed)
         .withAccesses(
@@ -111,7 +132,7 @@ public final class EventScrubber {
 
   private String scrubText(String text) {
     byte[] original = text.getBytes(UTF_8);
-    byte[] scrubbed = credentials.replaceOccurrences(original);
+    byte[] scrubbed = credentials.replaceOccurrences(scrubNestedTexts(original));
     return scrubbed == original ? text : new String(scrubbed, UTF_8);
   }
 

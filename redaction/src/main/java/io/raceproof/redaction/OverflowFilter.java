@@ -15,7 +15,14 @@ final class OverflowFilter {
   private final BitSet bits = new BitSet(1 << HASH_BITS);
   private final BitSet lengths = new BitSet();
 
+  private int secretCount;
+
+  synchronized int getSecretCount() {
+    return secretCount;
+  }
+
   synchronized void addSecret(byte[] secret) {
+    secretCount++;
     long hash = 0;
     for (byte character : secret) {
       hash = extendHash(hash, character);

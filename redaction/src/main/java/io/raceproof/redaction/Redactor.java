@@ -14,7 +14,10 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 public final class Redactor {
   /** Replay mode's redactor, which changes nothing: a sandbox's input is already redacted. */
   public static final Redactor DISABLED = new Redactor(List.of(), (Tokenizer) null);
+
+  private static final Pattern TOKEN_NAME =
+      Pattern.compile("(?i)(?:token|key|^(?:(?:user|auth|login|http)_?)?session)s?$");
 
   private static final String KEY_FILE_NAME = "redaction.key";
   private static final int MIN_REMEMBERED_LENGTH = CleanTexts.MAX_LENGTH;
@@ -182,8 +188,15 @@ public final class Redactor {
       redaction.setCleanContainers(cleanContainers);
     }
     byte[] redacted =
-        new ProtobufFormat(schema, resolver, redaction).visitDocument(message, 0, message.length);
+        new ProtobufFormat(schema, resolver, redaction, startUnknownFields(tokenizer))
+            .visitDocument(message, 0, message.length);
     return redacted == null ? message : redacted;
+  }
+
+  /** As {@link #redactMessage}, for a well-formed message whose type the process lacks. */
+  byte[] redactUnknownMessage(byte[] message) {
+    return Objects.requireNonNullElse(
+        redactMessage(new MessageSchema(List.of(Map.of())), SchemaResolver.NONE, message), message);
   }
 
   /** Recognizes the token of a login whose {@code responseBody} consists of nothing else. */
@@ -238,6 +251,16 @@ public final class Redactor {
       case CODE, CARD_CODE, TOKEN -> true;
       default -> tokenizer != null && sensitivity.compareTo(Sensitivity.SECRET) >= 0;
     };
+  }
+
+  /**
+   * Whether the things called {@code name} are identified by their secret, as tokens and sessions
+   * are. A password or a code is identified by its owner.
+   */
+  public boolean namesTokens(String name) {
+    return tokenizer != null
+        && names.classifyName(name).compareTo(Sensitivity.SESSION) >= 0
+        && TOKEN_NAME.matcher(name).find();
   }
 
   /** Whether a short number under {@code name} is a secret. */
@@ -345,6 +368,11 @@ public final class Redactor {
     return end - start <= CleanTexts.MAX_LENGTH
         && sensitivity.compareTo(Sensitivity.LINK) < 0
         && !credentials.mayOccurIn(text, start, end);
+  }
+
+  /** The service does not read a field that its schema lacks, so no other value repeats one. */
+  private DocumentRedaction startUnknownFields(Tokenizer tokenizer) {
+    return new DocumentRedaction(tokenizer, names, EntryCredentials.NONE, login);
   }
 
   private DocumentRedaction startRedaction(Tokenizer tokenizer) {

@@ -366,11 +366,7 @@ final class TextRedaction {
         || !Base64Format.startsReadableContent(text, index)) {
       return false;
     }
-    // In a path, a slash ends the segment.
-    base64End = Ascii.skipAlphanumeric(text, index, end, text[start] == '/' ? "+-_" : "+/-_");
-    while (base64End < end && text[base64End] == '=' && (base64End - index) % 4 != 0) {
-      base64End++;
-    }
+    base64End = findBase64End(text, index, end, text[start] == '/');
     byte[] decoded = Base64Format.decodeText(text, index, base64End);
     byte[] redacted =
         decoded == null
@@ -379,6 +375,16 @@ final class TextRedaction {
     return redacted != null
         && replaceRange(
             index, base64End, Base64Format.encodeLike(redacted, text, index, base64End));
+  }
+
+  /** In a {@code path}, a slash ends the segment. */
+  static int findBase64End(byte[] text, int start, int end, boolean path) {
+    int index = Ascii.skipAlphanumeric(text, start, end, path ? "+-_" : "+/-_");
+    while (index < end && text[index] == '=' && (index - start) % 4 != 0) {
+      index++;
+    }
+    // A text that is cut off may end in a character that encodes no whole byte.
+    return index == end && (index - start) % 4 == 1 ? index - 1 : index;
   }
 
   private boolean replaceNamedValue(int separatorIndex) {

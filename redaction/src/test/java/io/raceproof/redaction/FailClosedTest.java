@@ -104,6 +104,27 @@ class FailClosedTest {
                 redactor.redactValue(document), new byte[0], redactor.redactValue(document)));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{\"file\":\"%1$s",
+        "<file><![CDATA[%2$s",
+        "{\"file\":\"%3$s",
+        "{\"a\":\"{\\\"file\\\":\\\"%4$s"
+      })
+  void redactsADocumentInAValueThatIsCutOff(String template) {
+    String table = "id,name,password\n1,al," + PASSWORD + "\n" + "2,bo,x\n".repeat(4);
+    String base64 = Base64.getEncoder().encodeToString(table.getBytes(UTF_8));
+    String text =
+        template.formatted(table.replace("\n", "\\n"), table, base64, table.replace("\n", "\\\\n"));
+
+    for (int length = text.length() - 12; length <= text.length(); length++) {
+      assertThat(
+              new Redactor("key".getBytes(UTF_8), List.of()).redactText(text.substring(0, length)))
+          .doesNotContain(PASSWORD, base64.substring(32, 40));
+    }
+  }
+
   private static byte[] encodeFrames(byte[]... documents) {
     ByteArrayOutputStream frames = new ByteArrayOutputStream();
     for (byte[] document : documents) {

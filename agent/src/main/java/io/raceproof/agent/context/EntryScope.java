@@ -6,11 +6,14 @@ import io.raceproof.protocol.clock.Label;
 import io.raceproof.protocol.clock.StepPath;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Site;
 import io.raceproof.protocol.event.TaskState;
 import io.raceproof.redaction.EntryCredentials;
 import io.raceproof.redaction.EventScrubber;
 import io.raceproof.redaction.Redactor;
+import io.raceproof.redaction.UnnamedWords;
+import io.raceproof.redaction.UnreadContent;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -54,6 +57,12 @@ final class EntryScope implements EventHold {
   /** Confined to the emitter's thread. */
   private int chargedCredentialBytes;
 
+  /** Null unless the entry has unread content. Confined to the emitter's thread. */
+  private @Nullable UnnamedWords unnamedWords;
+
+  /** The measure of the secrets that the request itself names, before any event was built. */
+  private volatile int initialSecretMeasure;
+
   /** Creates the scope of a trace's root entry. */
   EntryScope(long traceId, Site site, Supplier<Redactor> redactorFactory) {
     this.redactorFactory = redactorFactory;
@@ -89,6 +98,7 @@ final class EntryScope implements EventHold {
     Redactor created = redactor;
     if (created == null) {
       created = Objects.requireNonNull(redactorFactory).get();
+      initialSecretMeasure = created.getCredentials().measureNamedSecrets();
       redactor = created;
       redactorFactory = null; // It may reference the request's bodies.
     }
@@ -98,6 +108,33 @@ final class EntryScope implements EventHold {
   /** Ends the hold on events, once the response has revealed the credentials that it issues. */
   void releaseEvents() {
     eventsReleased = true;
+  }
+
+  /** As {@link #releaseEvents()}, once the entry's own event is built. */
+  void releaseEvents(Event entry) {
+    if (hasUnreadContent()) {
+      getUnnamedWords().addEntry(entry);
+    }
+    releaseEvents();
+  }
+
+  @Override
+  public boolean withholdsContent(Event event) {
+    return hasUnreadContent()
+        && ((requiresRelease() && event.kind() != EventKind.ENTRY)
+            || getUnnamedWords().mayHoldSecret(event));
+  }
+
+  private boolean hasUnreadContent() {
+    return getRedactor().getCredentials().getUnreadContent() != UnreadContent.NONE;
+  }
+
+  private UnnamedWords getUnnamedWords() {
+    if (unnamedWords == null) {
+      unnamedWords =
+          new UnnamedWords(getRedactor().getCredentials(), RecordedValues::rewriteValues);
+    }
+    return unnamedWords;
   }
 
   /**
@@ -149,7 +186,9 @@ final class EntryScope implements EventHold {
   @Override
   public long takeAddedBytes() {
     int previousBytes = chargedCredentialBytes;
-    chargedCredentialBytes = getRedactor().getCredentials().estimateBytes();
+    chargedCredentialBytes =
+        getRedactor().getCredentials().estimateBytes()
+            + (unnamedWords == null ? 0 : unnamedWords.estimateBytes());
     return (long) chargedCredentialBytes - previousBytes;
   }
 
@@ -162,7 +201,9 @@ final class EntryScope implements EventHold {
     if (scrubber == null) {
       scrubber = new EventScrubber(credentials);
     }
-    return scrubber.scrubEvent(event);
+    return credentials.measureNamedSecrets() == initialSecretMeasure
+        ? scrubber.scrubEvent(event)
+        : scrubber.scrubEncodedValues(event, RecordedValues::rewriteValues);
   }
 
   Site getSite() {

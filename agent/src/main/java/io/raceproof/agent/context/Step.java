@@ -38,11 +38,13 @@ record Step(EntryScope scope, Label label, Site site, TaskState state, long star
           public Event createEvent() {
             EventContent content = source.createContent(scope.getRedactor());
             source.discardContent();
+            Event event =
+                Step.this.createEvent(
+                    kind, endMicros, content.operation(), content.accesses(), content.messages());
             if (kind == EventKind.ENTRY) {
-              scope.releaseEvents();
+              scope.releaseEvents(event);
             }
-            return Step.this.createEvent(
-                kind, endMicros, content.operation(), content.accesses(), content.messages());
+            return event;
           }
 
           @Override

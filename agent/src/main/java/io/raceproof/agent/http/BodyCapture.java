@@ -3,9 +3,12 @@ package io.raceproof.agent.http;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.memory.MemoryAccount;
 import io.raceproof.agent.memory.MemoryAccount.Reservation;
+import io.raceproof.payload.format.Ascii;
+import io.raceproof.payload.format.Format;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.http.HttpBody;
 import io.raceproof.redaction.Redactor;
+import io.raceproof.redaction.UnreadContent;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -132,15 +135,21 @@ public final class BodyCapture {
     return content.length;
   }
 
-  /** Lets {@code redactor} learn the body's secrets. A body without any is not scanned again. */
+  /** Lets {@code redactor} learn the request's secrets. A body without any is not scanned again. */
   synchronized void redactIfComplete(HeaderCapture headers, Redactor redactor) {
-    if (length > 0 && isComplete() && toBody(headers, redactor).content().unwrap() == content) {
+    if (length > 0
+        && isComplete()
+        && toBody(headers, redactor, UnreadContent.REQUEST).content().unwrap() == content) {
       cleanLength = length;
     }
   }
 
-  /** Returns the redacted body of the message with {@code headers}. */
-  synchronized HttpBody toBody(HeaderCapture headers, Redactor redactor) {
+  /**
+   * Returns the redacted body of the message with {@code headers}.
+   *
+   * @param unread what the entry lacks if the service has handled bytes that cannot be inspected
+   */
+  synchronized HttpBody toBody(HeaderCapture headers, Redactor redactor, UnreadContent unread) {
     if (length == cleanLength && isComplete()) {
       return HttpBody.of(Bytes.wrap(getContent()));
     }
@@ -149,9 +158,24 @@ public final class BodyCapture {
         redaction != null
             ? redaction.redactContent(getContent(), redactor)
             : EncodedBodies.redact(getContent(), contentEncoding, redactor);
+    if (redacted == null || (overflowed && !isOpaque(getContent()))) {
+      redactor.getCredentials().markUnread(unread);
+    }
     HttpBody.Capture capture =
         redacted != null && isComplete() ? HttpBody.Capture.COMPLETE : HttpBody.Capture.TRUNCATED;
     return new HttpBody(capture, redacted == null ? Bytes.EMPTY : Bytes.wrap(redacted));
+  }
+
+  /** Whether the body starts like an image or an archive, in which redaction finds no names. */
+  private static boolean isOpaque(byte[] prefix) {
+    return prefix.length == MAX_BYTES
+        && Ascii.isBinary(prefix, 0, UNRESERVED_BYTES)
+        && Format.detectFormat(prefix, 0, prefix.length) == null;
+  }
+
+  /** Whether fewer than {@code declaredLength} bytes were transferred. */
+  synchronized boolean isShorterThan(long declaredLength) {
+    return !overflowed && length < declaredLength;
   }
 
   private int reserveBytes(int count) {

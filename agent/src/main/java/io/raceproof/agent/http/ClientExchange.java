@@ -21,6 +21,7 @@ import io.raceproof.protocol.http.HttpBody;
 import io.raceproof.protocol.http.RecordedResponse;
 import io.raceproof.redaction.EntryCredentials;
 import io.raceproof.redaction.Redactor;
+import io.raceproof.redaction.UnreadContent;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -51,7 +52,7 @@ public final class ClientExchange implements Joinable, ContentSource {
   private int status;
   private boolean calleeRecorded;
   private boolean bodiesAtCallee;
-  private boolean finished;
+  private volatile boolean finished;
 
   /** The request's headers as far as they are known, for the limits of their size. */
   private volatile HeaderCapture sentHeaders;
@@ -179,9 +180,8 @@ public final class ClientExchange implements Joinable, ContentSource {
     }
     calleeRecorded = call.receiveReply(headers.getContext()) && !replay && !startup;
     bodiesAtCallee = calleeRecorded && !headers.areBodiesAtCaller();
-    boolean bodiless = statusCode == 204 || statusCode == 304 || head.method().equals("HEAD");
-    responseBody.expectLength(bodiless ? 0 : headers.getContentLength());
-    if (bodiesAtCallee || responseBody.isComplete()) {
+    responseBody.expectLength(head.allowsResponseBody(statusCode) ? headers.getContentLength() : 0);
+    if (responseBody.isComplete()) {
       finish();
       return NextAction.NONE;
     }
@@ -213,12 +213,16 @@ public final class ClientExchange implements Joinable, ContentSource {
   public boolean consumeResponse(int statusCode, HeaderCapture headers) {
     boolean capturesBody = receiveResponse(statusCode, headers) == NextAction.CAPTURE_BODY;
     Tracer.join(call);
+    finishAtTaskEnd();
+    return capturesBody;
+  }
+
+  /** Ensures the call's event although the application may never read the response's body. */
+  public void finishAtTaskEnd() {
     Task task = Tracer.getCurrentTask();
-    if (capturesBody && task != null) {
-      // The application may never read the body.
+    if (task != null && !finished) {
       cancelDeferredFinish = task.deferUntilEnd(this::finish);
     }
-    return capturesBody;
   }
 
   public InputStream captureResponseBody(InputStream body) {
@@ -257,18 +261,14 @@ public final class ClientExchange implements Joinable, ContentSource {
       return;
     }
     finished = true;
-    outcome = completion;
+    // The callee has recorded its whole response, however much of it arrives.
+    outcome = bodiesAtCallee ? Completion.REPLIED : completion;
     try {
       Runnable cancellation = cancelDeferredFinish;
       if (cancellation != null) {
         cancellation.run();
       }
-      if (bodiesAtCallee) {
-        responseBody.discardContent();
-        if (!mayQuoteRequest()) {
-          requestBody.discardContent();
-        }
-      }
+
       requestBody.freezeContent();
       responseBody.freezeContent();
       call.finish(this);
@@ -281,9 +281,7 @@ public final class ClientExchange implements Joinable, ContentSource {
   @Override
   public EventContent createContent(Redactor redactor) {
     EncodedHeaders requestHeaders = head.headers().redactHeaders(redactor, null);
-    if (bodiesAtCallee && mayQuoteRequest()) {
-      requestBody.redactIfComplete(head.headers(), redactor);
-    }
+
     HttpBody body = getBody(requestBody, head.headers(), redactor);
     Bytes request = head.encodeRequest(redactor.redactText(head.uri()), requestHeaders, body);
     Bytes response = Bytes.EMPTY;
@@ -316,11 +314,6 @@ public final class ClientExchange implements Joinable, ContentSource {
         + responseBody.estimateBytes();
   }
 
-  /** Whether the response is an error, whose headers may repeat a secret of the request's body. */
-  private boolean mayQuoteRequest() {
-    return status >= 400;
-  }
-
   private Operation createOperation(Bytes request, Bytes response) {
     return new Operation(Protocol.HTTP, head.target(), request, response, outcome, getHints());
   }
@@ -334,7 +327,9 @@ public final class ClientExchange implements Joinable, ContentSource {
         : Bytes.EMPTY;
   }
 
+  /** A body that only the callee stores still names values of this entry's other events. */
   private HttpBody getBody(BodyCapture capture, HeaderCapture headers, Redactor redactor) {
-    return bodiesAtCallee ? HttpBody.AT_CALLEE : capture.toBody(headers, redactor);
+    HttpBody body = capture.toBody(headers, redactor, UnreadContent.PART);
+    return bodiesAtCallee ? HttpBody.AT_CALLEE : body;
   }
 }

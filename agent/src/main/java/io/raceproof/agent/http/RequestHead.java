@@ -60,4 +60,8 @@ public record RequestHead(String target, String method, String uri, HeaderCaptur
         + headers.estimateBytes()
         + (responseHeaders == null ? 0 : responseHeaders.estimateBytes());
   }
+
+  boolean allowsResponseBody(int status) {
+    return status != 204 && status != 304 && !method.equals("HEAD");
+  }
 }

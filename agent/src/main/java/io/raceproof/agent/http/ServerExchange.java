@@ -20,6 +20,7 @@ import io.raceproof.protocol.http.RecordedResponse;
 import io.raceproof.protocol.http.W3cTraceIds;
 import io.raceproof.redaction.EntryCredentials;
 import io.raceproof.redaction.Redactor;
+import io.raceproof.redaction.UnreadContent;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -177,7 +178,7 @@ public final class ServerExchange implements ContentSource {
   @Override
   public EventContent createContent(Redactor redactor) {
     RedactedHead redacted = Objects.requireNonNull(redactedHead);
-    HttpBody body = requestBody.toBody(head.headers(), redactor);
+    HttpBody body = requestBody.toBody(head.headers(), redactor, UnreadContent.REQUEST);
     String uri =
         redactor.getCredentials().hasRevision(redacted.revision)
             ? redacted.uri
@@ -192,7 +193,13 @@ public final class ServerExchange implements ContentSource {
       }
       response =
           RecordedResponse.encodeParts(
-              status, headers, responseBody.toBody(responseHeaders, redactor));
+              status, headers, responseBody.toBody(responseHeaders, redactor, UnreadContent.PART));
+      if (head.allowsResponseBody(status)
+          && responseBody.isShorterThan(responseHeaders.getContentLength())) {
+        redactor.getCredentials().markUnread(UnreadContent.PART);
+      }
+    } else {
+      redactor.getCredentials().markUnread(UnreadContent.ABSENT_RESPONSE);
     }
     Completion completion = responseHeaders == null ? Completion.FAILED : Completion.REPLIED;
     CausalContext sender = entry.getUnlinkedSender();

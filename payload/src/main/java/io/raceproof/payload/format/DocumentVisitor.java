@@ -52,6 +52,15 @@ public interface DocumentVisitor {
    */
   default void markUnchangedContainer(byte[] text, int start, int end) {}
 
+  /**
+   * Precedes the {@link ValueType#UNPARSED} rest of a JSON document of {@code length} bytes that is
+   * cut off.
+   */
+  default void markPrematureEnd(int length) {}
+
+  /** Precedes a message's fields, for each of them that holds an enum's {@code constant}. */
+  default void announceConstant(String name, String constant) {}
+
   byte @Nullable [] visitName(byte[] text, int start, int end);
 
   byte @Nullable [] visitValue(ValueType type, byte[] text, int start, int end);

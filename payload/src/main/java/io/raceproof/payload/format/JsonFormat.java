@@ -15,6 +15,12 @@ final class JsonFormat {
   private static final String ESCAPE_CODES = "\"\\/bfnrt";
   private static final String ESCAPED_CHARACTERS = "\"\\/\b\f\n\r\t";
 
+  /** The escapes of a surrogate pair. */
+  private static final int MAX_ESCAPE_LENGTH = 12;
+
+  /** A shorter open string holds no document, and is more likely a syntax error. */
+  private static final int MIN_NESTED_LENGTH = 16;
+
   private final byte[] text;
   private final int end;
   private final int halfLength;
@@ -22,6 +28,7 @@ final class JsonFormat {
   private final Edits edits;
   private int index;
   private boolean mainContainerSeen;
+  private boolean openString;
 
   JsonFormat(byte[] text, int start, int end, DocumentVisitor visitor) {
     this.text = text;
@@ -35,10 +42,21 @@ final class JsonFormat {
   byte @Nullable [] visitDocument() {
     while (peekToken() >= 0) {
       if (!parseValue(0)) {
+        if (endsPrematurely()) {
+          visitor.markPrematureEnd(2 * halfLength);
+        }
         return edits.buildPartialResult(index, visitor);
       }
     }
     return edits.buildResult();
+  }
+
+  private boolean endsPrematurely() {
+    String rest = new String(text, index, Math.min(end - index, MAX_ESCAPE_LENGTH), UTF_8);
+    return openString
+        || "true".startsWith(rest)
+        || "false".startsWith(rest)
+        || "null".startsWith(rest);
   }
 
   private int peekToken() {
@@ -160,6 +178,10 @@ final class JsonFormat {
     for (; ; close += 2) {
       close = PackedBytes.findEither(bytes, close, end, '"', '\\');
       if (close >= end) {
+        openString = true;
+        if (!name && end - start >= MIN_NESTED_LENGTH) {
+          visitOpenString(start);
+        }
         return false;
       } else if (bytes[close] == '"') {
         break;
@@ -184,6 +206,21 @@ final class JsonFormat {
     return true;
   }
 
+  /** Visits a string that the input's end cuts off, possibly inside an escape. */
+  private void visitOpenString(int start) {
+    for (int close = end; close > Math.max(start, end - MAX_ESCAPE_LENGTH); close--) {
+      byte[] decoded = decodeString(start, close);
+      if (decoded != null) {
+        byte[] replacement = visitString(false, decoded, 0, decoded.length);
+        if (replacement != null) {
+          edits.replaceRange(start, close, encodeString(replacement, listEscapes(start, close)));
+        }
+        index = close;
+        return;
+      }
+    }
+  }
+
   private byte @Nullable [] visitString(boolean name, byte[] content, int from, int to) {
     return name
         ? visitor.visitName(content, from, to)
@@ -197,6 +234,8 @@ final class JsonFormat {
     for (int position = start; position < close; ) {
       if (text[position] != '\\') {
         decoded[length++] = text[position++];
+      } else if (position + 1 == close) {
+        return null;
       } else if (text[position + 1] != 'u') {
         int code = ESCAPE_CODES.indexOf(text[position + 1]);
         if (code < 0) {

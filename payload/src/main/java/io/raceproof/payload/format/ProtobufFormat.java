@@ -35,7 +35,22 @@ public final class ProtobufFormat {
   private final SchemaResolver resolver;
   private final DocumentVisitor visitor;
 
+  private final @Nullable DocumentVisitor unknownFieldVisitor;
+
   public ProtobufFormat(MessageSchema schema, SchemaResolver resolver, DocumentVisitor visitor) {
+    this(schema, resolver, visitor, null);
+  }
+
+  /**
+   * @param unknownFieldVisitor if not null, gets each field that a type of {@code schema} lacks,
+   *     under a secret's name. The sender's version of the type may have such a name for it
+   */
+  public ProtobufFormat(
+      MessageSchema schema,
+      SchemaResolver resolver,
+      DocumentVisitor visitor,
+      @Nullable DocumentVisitor unknownFieldVisitor) {
+    this.unknownFieldVisitor = unknownFieldVisitor;
     this.schema = schema;
     this.resolver = resolver;
     this.visitor = visitor;
@@ -65,6 +80,7 @@ public final class ProtobufFormat {
     Map<Integer, Member> members = schema.getMembers(owner.typeIndex());
     List<String> memberNames = schema.listMemberNames(owner.typeIndex());
     visitor.beginFields();
+    announceConstants(members, fields);
     Map<Integer, WireField> dateFields = new ProtobufDates(members, fields).visitDate(visitor);
     byte[] replacement =
         fields.replaceFields(
@@ -73,6 +89,12 @@ public final class ProtobufFormat {
                 return dateFields.get(index);
               }
               Member member = owner.equals(UNRESOLVED) ? UNRESOLVED : members.get(field.number());
+              if (member == null
+                  && unknownFieldVisitor != null
+                  && schema.hasType(owner.typeIndex())) {
+                return new ProtobufFormat(MessageSchema.UNKNOWN, resolver, unknownFieldVisitor)
+                    .visitUnresolved(field, depth);
+              }
               // A map entry's key names its value.
               byte[] name =
                   owner.kind() == Kind.MAP && index == 1
@@ -91,6 +113,31 @@ public final class ProtobufFormat {
     return replacement;
   }
 
+  /** A constant of value 0 is absent from the wire. */
+  private void announceConstants(Map<Integer, Member> members, WireFields fields) {
+    members.forEach(
+        (number, member) -> {
+          if (member.kind() == Kind.ENUM && !member.repeated()) {
+            int value = 0;
+            for (WireField field : fields) {
+              value = field.number() == number ? (int) field.bits() : value;
+            }
+            Member constant = schema.getMembers(member.typeIndex()).get(value);
+            if (constant != null) {
+              visitor.announceConstant(member.name(), constant.name());
+            }
+          }
+        });
+  }
+
+  private @Nullable WireField visitUnresolved(WireField field, int depth) {
+    byte[] name = UNRESOLVED.name().getBytes(UTF_8);
+    visitor.visitName(name, 0, name.length);
+    return field.type() == WireType.DELIMITED
+        ? visitContent(field, UNRESOLVED, depth)
+        : visitNumber(field, null);
+  }
+
   /** The wrappers of a {@code google.protobuf.Struct} must not hide the enclosing name. */
   private static String getFieldName(
       WireField field, @Nullable Member member, List<String> memberNames) {
@@ -105,7 +152,8 @@ public final class ProtobufFormat {
   private @Nullable WireField visitPackedMessage(WireField field, String typeUrl, int depth) {
     MessageSchema packed = resolver.findSchema(typeUrl.substring(typeUrl.lastIndexOf('/') + 1));
     if (packed != null) {
-      return new ProtobufFormat(packed, resolver, visitor).visitNested(field, ROOT, depth);
+      return new ProtobufFormat(packed, resolver, visitor, unknownFieldVisitor)
+          .visitNested(field, ROOT, depth);
     }
     return visitNested(field, UNRESOLVED, depth);
   }

@@ -80,13 +80,10 @@ final class XmlFormat {
   private boolean parseSection(byte[] name, String prefix, String suffix) {
     int start = index + prefix.length();
     int close = Ascii.findText(text, start, end, suffix);
-    if (close == end) {
-      return false;
-    }
     visitor.visitName(name, 0, name.length);
     edits.replaceRange(start, close, visitor.visitValue(ValueType.STRING, text, start, close));
-    index = close + suffix.length();
-    return true;
+    index = Math.min(end, close + suffix.length());
+    return close < end;
   }
 
   private boolean parseElement() {

@@ -107,6 +107,10 @@ public record MessageSchema(List<Map<Integer, Member>> types) {
   }
 
   public Map<Integer, Member> getMembers(int typeIndex) {
-    return typeIndex >= 0 && typeIndex < types.size() ? types.get(typeIndex) : Map.of();
+    return hasType(typeIndex) ? types.get(typeIndex) : Map.of();
+  }
+
+  public boolean hasType(int typeIndex) {
+    return typeIndex >= 0 && typeIndex < types.size();
   }
 }

@@ -8,6 +8,7 @@ import io.raceproof.stores.mongodb.model.Value;
 import io.raceproof.stores.mongodb.model.ValueList;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.regex.Pattern;
 
 /**
  * Treats {@code _id} as a Redis key is treated: the collection names the id, as in {@code
@@ -15,12 +16,17 @@ import java.util.Map;
  * shape already marks to the later pass over all data, which would replace a token again.
  */
 final class IdRedaction {
+  private static final Pattern UUID_TEXT =
+      Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
+
   private final Redactor redactor;
   private final String keyPrefix;
+  private final boolean holdsTokens;
 
   IdRedaction(Redactor redactor, String collection) {
     this.redactor = redactor;
     keyPrefix = collection + ":";
+    holdsTokens = redactor.namesTokens(collection);
   }
 
   /** Redacts the collection's documents or filters in {@code part}, but no embedded document. */
@@ -65,6 +71,9 @@ final class IdRedaction {
       return new Document(fields);
     }
     Scalar scalar = (Scalar) id;
+    if (holdsTokens && UUID_TEXT.matcher(scalar.text()).matches()) {
+      return MongoRedaction.redactPart(redactor, id, "token");
+    }
     if (scalar.type() != Scalar.Type.STRING || hasSensitiveShape(scalar)) {
       return id;
     }

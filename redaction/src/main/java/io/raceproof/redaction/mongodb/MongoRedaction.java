@@ -7,6 +7,7 @@ import io.raceproof.stores.mongodb.model.DataParts;
 import io.raceproof.stores.mongodb.model.Document;
 import io.raceproof.stores.mongodb.model.JsonCodec;
 import io.raceproof.stores.mongodb.model.MongoCommand;
+import io.raceproof.stores.mongodb.model.Replies;
 import io.raceproof.stores.mongodb.model.Scalar;
 import io.raceproof.stores.mongodb.model.Value;
 import io.raceproof.stores.mongodb.model.ValueList;
@@ -37,16 +38,42 @@ public final class MongoRedaction {
   }
 
   /**
+   * As {@link #redactCommand(MongoCommand)}. A {@code getMore} has neither the filter nor the
+   * pipeline that name its results, so its content is kept only if {@code cursors} knows them.
+   *
+   * @param cursorId the cursor that the command continues or leaves open, or 0
+   */
+  public MongoCommand redactCommand(MongoCommand command, long cursorId, CursorLabels cursors) {
+    if (cursorId == 0 || redactor.equals(Redactor.DISABLED)) {
+      return redactCommand(command);
+    }
+    boolean continued = command.getName().equals(MongoCommand.GET_MORE);
+    String label =
+        continued ? cursors.findLabel(cursorId) : findLabel(command.request(), null).orElse("");
+    if (label == null) {
+      return command.omitContent();
+    }
+    MongoCommand redacted = redactLabeled(command, label);
+    if (!continued && !redacted.request().isSet(Replies.OMITTED)) {
+      cursors.addCursor(cursorId, label);
+    }
+    return redacted;
+  }
+
+  /**
    * Keeps only the name and the collection of a command whose values may lack their fields' names.
    */
   public MongoCommand redactCommand(MongoCommand command) {
+    return redactLabeled(command, findLabel(command.request(), null).orElse(""));
+  }
+
+  private MongoCommand redactLabeled(MongoCommand command, String label) {
     if (!MongoCommand.isModeled(command.getName())) {
       return new MongoCommand(Document.of(command.getName(), ""), Document.EMPTY).omitContent();
     }
     if (Math.max(command.request().measureDepth(), command.reply().measureDepth()) > MAX_DEPTH) {
       return command.omitContent();
     }
-    String label = findLabel(command.request(), null).orElse("");
     if (!redactor.equals(Redactor.DISABLED)
         && hidesNames(command.request(), false, !label.isEmpty())) {
       return command.omitContent();
@@ -106,9 +133,10 @@ public final class MongoRedaction {
    */
   private boolean hidesNames(Value value, boolean inExpression, boolean labeled) {
     if (value instanceof Scalar scalar) {
-      return inExpression
-          && scalar.text().startsWith("$")
-          && (labeled || mentionsSensitiveField(scalar.text()));
+      return (scalar.type() == Scalar.Type.PATTERN && escapesSecret(scalar.text()))
+          || (inExpression
+              && scalar.text().startsWith("$")
+              && (labeled || mentionsSensitiveField(scalar.text())));
     } else if (value instanceof ValueList list) {
       return list.elements().stream()
           .anyMatch(element -> hidesNames(element, inExpression, labeled));
@@ -116,11 +144,25 @@ public final class MongoRedaction {
     for (Map.Entry<String, Value> field : ((Document) value).fields().entrySet()) {
       if (OPAQUE_OPERATORS.contains(field.getKey())
           || (labeled && isNestedValueField(field.getKey()))
+          || (labeled
+              && field.getKey().equals("$elemMatch")
+              && field.getValue().containsField(SiblingNames::isValueField))
+          || (field.getKey().equals("$regex")
+              && field.getValue() instanceof Scalar pattern
+              && escapesSecret(pattern.text()))
           || hidesNames(field.getValue(), inExpression || startsExpression(field), labeled)) {
         return true;
       }
     }
     return false;
+  }
+
+  /** Whether a regular expression's escapes hide a shape or a known secret from redaction. */
+  private boolean escapesSecret(String pattern) {
+    String literal = pattern.replace("\\Q", "").replace("\\E", "").replace("\\", "");
+    return !literal.equals(pattern)
+        && redactor.redactText(pattern).equals(pattern)
+        && !redactor.redactText(literal).equals(literal);
   }
 
   /** A label does not reach the value under a path such as {@code attributes.$.value}. */

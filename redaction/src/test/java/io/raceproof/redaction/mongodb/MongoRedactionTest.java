@@ -11,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MongoRedactionTest {
   private static final Redactor REDACTOR =
@@ -42,6 +43,12 @@ class MongoRedactionTest {
       {'insert':'c','documents':[{'_id':'smtp_password','value':'Tr0ub4dor'}]} | {'n':1}
       {'find':'refresh_tokens','filter':{'$or':[{'_id':{'$in':['Hk3Jd8sLp2Qw9Tr0ub4dor']}}]}} | {'documents':[]}
       {'insert':'sessions','documents':[{'_id':'Hk3Jd8sLp2Qw9Tr0ub4dor'}]} | {'n':1}
+      {'insert':'refresh_tokens','documents':[{'_id':'3f482913-9d4a-4e7b-8a6c-5d1e0f9b7a23'}]} | {'n':1}
+      {'find':'sessions','filter':{'_id':{'$uuid':'3f482913-9d4a-4e7b-8a6c-5d1e0f9b7a23'}}} | {'documents':[]}
+      {'insert':'c','documents':[{'tokens':{'Hk3Jd8sLp2Qw9Tr0ub4dor':1}}]} | {'n':1}
+      {'update':'c','updates':[{'q':{'_id':1},'u':{'$set':{'sessions.Hk3Jd8sLp2Qw9Tr0ub4dor.uses':1}}}]} | {'n':1}
+      {'insert':'c','documents':[{'pin':482913.0}]} | {'n':1}
+      {'insert':'c','documents':[{'phone':1.4154829137E10}]} | {'n':1}
       {'find':'apiKeys','filter':{}} | {'documents':[{'_id':'Hk3Jd8sLp2Qw9Tr0ub4dor'}]}
       """)
   void replacesTheValueAndKeepsTheCommand(String request, String reply) {
@@ -67,6 +74,9 @@ class MongoRedactionTest {
       {'update':'c','updates':[{'q':{'attrs':{'$elemMatch':{'name':{'$in':['otp']}}}},'u':{'$set':{'attrs.$.value':482913}}}]} | {'n':1}
       {'update':'c','updates':[{'q':{'_id':1},'u':{'$set':{'attrs.$[e].value':'Tr0ub4dor'}},'arrayFilters':[{'e.name':'password'}]}]} | {'n':1}
       {'createUser':'Tr0ub4dor','x':482913} | {}
+      {'find':'c','filter':{'attrs':{'$elemMatch':{'value':482913,'name':'pin'}}}} | {'documents':[]}
+      {'find':'c','filter':{'contact':{'$pattern':'i/^Tr0ub4dor@example\\\\.com$'}}} | {'documents':[]}
+      {'find':'c','filter':{'contact':{'$regex':'^Tr0ub4dor@example\\\\.com$'}}} | {'documents':[]}
       """)
   void omitsACommandWhoseValuesLackTheirNames(String request, String reply) {
     MongoCommand redacted = redactCommand(request, reply);
@@ -107,6 +117,48 @@ class MongoRedactionTest {
     String request = "{'insert':'orders','documents':[{'_id':'Hk3Jd8sLp2Qw9Tr0ub4dor','value':7}]}";
 
     assertThat(redactCommand(request, "{'n':1}").request()).isEqualTo(parseDocument(request));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"orders", "passwords", "training_sessions"})
+  void keepsAUuidThatIdentifiesNoToken(String collection) {
+    String request =
+        "{'insert':'%s','documents':[{'_id':'3f482913-9d4a-4e7b-8a6c-5d1e0f9b7a23'}]}"
+            .formatted(collection);
+
+    assertThat(redactCommand(request, "{'n':1}").request()).isEqualTo(parseDocument(request));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      {'find':'c','filter':{'name':'api_key'},'projection':{'value':1}} | 7 | false | false
+      {'aggregate':'c','pipeline':[{'$project':{'value':'$password'}}]} | 7 | false | true
+      {'find':'c','filter':{'name':'motto'}} | 8 | false | true
+      {'find':'c','filter':{'name':'motto'}} | 7 | true | false
+      """)
+  void laterBatchIsRedactedByTheQueryOfItsCursor(
+      String query, long openedCursorId, boolean expectedClear, boolean expectedOmitted) {
+    CursorLabels cursors = new CursorLabels();
+    MongoRedaction redaction = new MongoRedaction(REDACTOR.createForEntry());
+    redaction.redactCommand(
+        new MongoCommand(parseDocument(query), parseDocument("{'documents':[],'more':true}")),
+        openedCursorId,
+        cursors);
+
+    MongoCommand batch =
+        redaction.redactCommand(
+            new MongoCommand(
+                parseDocument("{'getMore':'c'}"),
+                parseDocument("{'documents':[{'value':'Tr0ub4dor'}]}")),
+            7,
+            cursors);
+
+    assertThat(batch.toString().contains("Tr0ub4dor")).isEqualTo(expectedClear);
+    assertThat(batch.findUnmodeledPart().isPresent()).isEqualTo(expectedOmitted);
   }
 
   private static MongoCommand redactCommand(String request, String reply) {

@@ -5,6 +5,7 @@ import com.google.protobuf.Descriptors.FileDescriptor;
 import io.raceproof.agent.hook.protobuf.LoadedFiles;
 import io.raceproof.payload.protobuf.MessageSchema;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
@@ -34,7 +35,7 @@ final class LoadedTypes {
     if (schemas == null) {
       schemas =
           LoadedFiles.listFiles(FileDescriptor.class).stream()
-              .filter(file -> typeName.startsWith(file.getPackage()))
+              .filter(file -> hasPrefix(typeName, file.getPackage()))
               .flatMap(file -> streamTypes(file.getMessageTypes(), typeName))
               .map(DescriptorReader::readType)
               .distinct()
@@ -47,12 +48,17 @@ final class LoadedTypes {
     return schemas;
   }
 
+  /** A metadata key has its type's name in lower case. */
+  private static boolean hasPrefix(String name, String prefix) {
+    return name.startsWith(prefix) || name.startsWith(prefix.toLowerCase(Locale.ROOT));
+  }
+
   private static Stream<Descriptor> streamTypes(List<Descriptor> types, String name) {
     return types.stream()
-        .filter(type -> name.startsWith(type.getFullName()))
+        .filter(type -> hasPrefix(name, type.getFullName()))
         .flatMap(
             type ->
-                name.equals(type.getFullName())
+                name.length() == type.getFullName().length()
                     ? Stream.of(type)
                     : streamTypes(type.getNestedTypes(), name));
   }

@@ -58,7 +58,6 @@ final class MetadataCapture {
       capture.add(GrpcMapping.MESSAGE_HEADER, encodeDescription(description));
     }
     addMetadata(capture, GrpcMapping.TRAILER_PREFIX, trailers);
-    capture.setDetailResolver(MetadataCapture::findDetailSchema);
   }
 
   private static @Nullable MessageSchema findDetailSchema(String typeName) {
@@ -70,6 +69,7 @@ final class MetadataCapture {
   }
 
   private static void addMetadata(HeaderCapture capture, String prefix, Metadata metadata) {
+    capture.setDetailResolver(MetadataCapture::findDetailSchema);
     byte[][] namesAndValues = InternalMetadata.serialize(metadata);
     for (int index = 0; namesAndValues != null && index < namesAndValues.length; index += 2) {
       String name = new String(namesAndValues[index], StandardCharsets.ISO_8859_1);

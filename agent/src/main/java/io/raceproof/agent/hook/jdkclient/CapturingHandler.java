@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Flow;
 
-/** Reports a response's head, and copies its body unless the callee records it. */
+/** Reports a response's head, and copies its body. */
 record CapturingHandler<T>(BodyHandler<T> handler, ClientExchange exchange)
     implements BodyHandler<T> {
   @Override

@@ -63,6 +63,7 @@ final class HttpClientAdvice {
     if (request instanceof TracedRequest traced) {
       if (failure == null) {
         Tracer.join(traced.getExchange());
+        traced.getExchange().finishAtTaskEnd();
       } else {
         traced.getExchange().fail(failure);
       }

@@ -11,6 +11,7 @@ import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.redaction.Redactor;
+import io.raceproof.redaction.mongodb.CursorLabels;
 import io.raceproof.redaction.mongodb.MongoRedaction;
 import io.raceproof.stores.mongodb.model.CollectionSchema;
 import io.raceproof.stores.mongodb.model.Document;
@@ -42,6 +43,7 @@ record MongoContent(
     List<MongoContent> settledWrites)
     implements ContentSource {
   private static final long FIXED_BYTES = 384;
+  private static final CursorLabels CURSORS = new CursorLabels();
 
   static void countUnwatched(String description) {
     AgentRuntime.getBackend().countUnwatched("mongodb", description);
@@ -161,8 +163,12 @@ record MongoContent(
 
   private MongoCommand redactCommand(
       WireMessage.Content request, Redactor redactor, Consumer<String> unwatched) {
+    long continuedId = message.getCursorId();
     return new MongoRedaction(redactor)
-        .redactCommand(new MongoCommand(request.command(), decodeReply(unwatched)));
+        .redactCommand(
+            new MongoCommand(request.command(), decodeReply(unwatched)),
+            continuedId == 0 ? Replies.readCursorId(reply.unwrap()) : continuedId,
+            CURSORS);
   }
 
   private Document decodeReply(Consumer<String> unwatched) {

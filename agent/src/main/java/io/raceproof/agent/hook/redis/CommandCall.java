@@ -18,6 +18,7 @@ import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.Site;
 import io.raceproof.redaction.Redactor;
+import io.raceproof.redaction.redis.OverwrittenValues;
 import io.raceproof.redaction.redis.RedisRedaction;
 import io.raceproof.stores.redis.model.CommandTable;
 import io.raceproof.stores.redis.model.KeyEffect;
@@ -246,10 +247,12 @@ final class CommandCall implements RedisCall, ContentSource {
     RedisValue redactedReply = reply == null ? null : redaction.redactReply(redactedRequest, reply);
     List<KeyEffect> effects = findEffects(redactedRequest, redactedReply);
     RedisValue redactedPreImage = redaction.redactPreImage(preImage);
+    boolean keepsPreImage = !OverwrittenValues.mayHoldToken(request, preImage, redactedPreImage);
+    RedisValue recordedPreImage = keepsPreImage ? redactedPreImage : RedisValue.Nil.INSTANCE;
     Bytes hints =
         endpoint.encodeHints(
             ScriptCache.findScripts(request, redaction),
-            redactedPreImage,
+            recordedPreImage,
             PreImageSampler.obtainTtlHint(
                 site.id(), redactedRequest, effects, redactedPreImage, probedTtlMillis));
     Bytes response = redactedReply == null ? Bytes.EMPTY : Resp.encodeSpliced(redactedReply);

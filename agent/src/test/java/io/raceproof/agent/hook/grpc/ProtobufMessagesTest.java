@@ -21,6 +21,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
+import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -161,6 +163,64 @@ class ProtobufMessagesTest {
 
     assertProfileRedaction(formatDate(template, date), formatDate(template, token));
     assertThat(redactor.redactText(formatDate(json, date))).isEqualTo(formatDate(json, token));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', true", "0801, true", "0802, false"})
+  void enumConstantNamesTheValueBesideIt(String encodedType, boolean expectedReplaced) {
+    MessageSchema schema =
+        MessageSchema.parse(
+            "1 type e1,2 value s0,3 wallet s0;0 API_KEY i0,1 SETTING_PASSWORD i0,2 THEME i0");
+    byte[] message =
+        HexFormat.of()
+            .parseHex("1207" + "68756e74657232" + "1a08" + "6163637431303031" + encodedType);
+
+    assertThat(Bytes.wrap(redactor.redactMessage(schema, RESOLVER, message)).toUtf8())
+        .contains(expectedReplaced ? createToken("hunter2") : "hunter2", "acct1001");
+  }
+
+  @Test
+  void replacesAFieldThatTheSchemaLacksButNotItsCopies() throws IOException {
+    byte[] message =
+        encodeAccount("name: 'acct1001' password: 'opensesame' parent { note: 'acct1001' }");
+    Redactor entry = redactor.createForEntry();
+
+    byte[] redacted = entry.redactMessage(MessageSchema.parse("1 name s0"), RESOLVER, message);
+
+    assertThat(redacted)
+        .isEqualTo(
+            encodeAccount(
+                "name: 'acct1001' password: '%s' parent { note: '%s' }"
+                    .formatted(createToken("opensesame"), createToken("acct1001"))));
+    assertThat(entry.redactText("balance:acct1001")).isEqualTo("balance:acct1001");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "vault.account-bin, true",
+    "trailer:vault.account-bin, true",
+    "other.ticket-bin, false"
+  })
+  void redactsAMessageInMetadataByTheTypeThatItsKeyNames(String key, boolean loaded)
+      throws Exception {
+    FileDescriptor original = Accounts.PROTOTYPE.getDescriptorForType().getFile();
+    FileDescriptor file =
+        FileDescriptor.buildFrom(
+            original.toProto().toBuilder().setPackage("vault").build(),
+            original.getDependencies().toArray(FileDescriptor[]::new));
+    LoadedFiles.addFile(file);
+    String template = "name: '%s' password: '%s'";
+    String value =
+        Base64.getEncoder()
+            .encodeToString(encodeAccount(template.formatted("acct1001", "opensesame")));
+
+    assertThat(
+            Base64.getDecoder().decode(redactor.redactHeader(key, value, LoadedTypes::findSchema)))
+        .isEqualTo(
+            encodeAccount(
+                template.formatted(
+                    loaded ? "acct1001" : createToken("acct1001"), createToken("opensesame"))));
+    assertThat(LoadedFiles.listFiles(FileDescriptor.class)).contains(file);
   }
 
   /** The tag of field 6 is the character {@code 0}. */

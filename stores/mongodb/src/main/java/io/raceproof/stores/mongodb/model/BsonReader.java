@@ -65,6 +65,11 @@ public final class BsonReader {
         : readText(start + Integer.BYTES, start + Integer.BYTES + readInt(start) - 1);
   }
 
+  /** Returns the 64-bit integer at {@code offset}, or 0 if that is -1. */
+  long readLong(int offset) {
+    return offset < 0 ? 0 : buffer.getLong(offset);
+  }
+
   int readInt(int offset) {
     return buffer.getInt(offset);
   }

@@ -9,7 +9,7 @@ import java.util.Set;
 public record MongoCommand(Document request, Document reply) {
   public static final String COMMIT = "commitTransaction";
   public static final String ABORT = "abortTransaction";
-  static final String GET_MORE = "getMore";
+  public static final String GET_MORE = "getMore";
 
   private static final Set<String> WRITE_NAMES =
       Set.of("insert", "update", "delete", "findAndModify", "findandmodify");

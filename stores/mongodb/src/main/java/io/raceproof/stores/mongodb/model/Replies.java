@@ -1,5 +1,7 @@
 package io.raceproof.stores.mongodb.model;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -35,6 +37,15 @@ public final class Replies {
           "keyValue");
 
   private Replies() {}
+
+  /** Returns the cursor that the reply {@code body} leaves open, or 0. */
+  public static long readCursorId(byte[] body) {
+    BsonReader reader = new BsonReader(body);
+    int cursorOffset = body.length == 0 ? -1 : reader.findField(0, "cursor".getBytes(UTF_8));
+    return cursorOffset < 0
+        ? 0
+        : reader.readLong(reader.findField(cursorOffset, "id".getBytes(UTF_8)));
+  }
 
   /** {@code body} starts with the reply's BSON document. */
   public static Document decodeReply(byte[] body) {

@@ -88,6 +88,13 @@ public final class WireMessage {
     return reader.findField(BODY_OFFSET, START_FIELD) >= 0;
   }
 
+  /** Returns the cursor that a {@code getMore} continues, or else 0. */
+  public long getCursorId() {
+    return name.equals(MongoCommand.GET_MORE)
+        ? reader.readLong(reader.findField(BODY_OFFSET, name.getBytes(UTF_8)))
+        : 0;
+  }
+
   public int getLength() {
     return length;
   }

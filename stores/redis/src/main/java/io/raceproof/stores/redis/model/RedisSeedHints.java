@@ -60,4 +60,9 @@ public record RedisSeedHints(
     return Resp.encodeValue(
         new RedisValue.Array(parts.subList(0, parts.size() - (refusedDatabase == 0 ? 1 : 0))));
   }
+
+  public RedisSeedHints withPreImage(RedisValue replacement) {
+    return new RedisSeedHints(
+        hostName, scripts, replacement, networkId, ttlMillis, address, refusedDatabase);
+  }
 }
