@@ -4,5 +4,7 @@
 - **Cause:** A rerun took any likely anomaly for the report's harm, and knew no decision.
 - **Fix:** A rerun gets the accepted outcomes, and continues its search past one that is not the reported outcome. Changing the verdict on the controller would have been
   wrong, because the search had stopped at that outcome.
+- **What failed:** That alone left the report open. The rerun's outcome also named the stored charge id, because each serial order got its own recorded receipt for one
+  idempotency key, so it was not the outcome that production showed. A key now has one receipt in all runs of a plan.
 - **Cost:** A rerun's job carries the accepted outcomes' ids.
-- **Test:** `ProvenCausesTest`.
+- **Tests:** `ProvenCausesTest`, `RepeatedKeysTest`.

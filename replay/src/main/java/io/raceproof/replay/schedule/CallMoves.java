@@ -57,7 +57,7 @@ final class CallMoves {
     testbed = context.testbed();
     plan = context.plan();
     effects = new EffectAnswers(plan.declarations());
-    repeatedKeys = new RepeatedKeys(plan.declarations());
+    repeatedKeys = context.repeatedKeys().startRun();
   }
 
   Verdict.@Nullable Inconclusive getDoubt() {

@@ -5,6 +5,7 @@ import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.image.BuildId;
 import io.raceproof.replay.plan.OutsideOrder;
 import io.raceproof.replay.plan.ReplayPlan;
+import io.raceproof.replay.stub.RepeatedKeys;
 import io.raceproof.sandbox.testbed.Testbed;
 import io.raceproof.stores.api.Seed;
 import io.raceproof.stores.api.StoreSet;
@@ -26,6 +27,7 @@ public record RunContext(
     Counterparts counterparts,
     PlaceholderExperiment placeholders,
     RandomKeyExperiment randomKeys,
+    RepeatedKeys repeatedKeys,
     boolean recordedBuild,
     boolean extrapolated) {
   public RunContext withSeed(Seed replacement) {
@@ -38,6 +40,7 @@ public record RunContext(
         counterparts,
         new PlaceholderExperiment(/* enabled= */ false),
         randomKeys,
+        repeatedKeys,
         recordedBuild,
         extrapolated);
   }
@@ -53,6 +56,7 @@ public record RunContext(
         counterparts,
         new PlaceholderExperiment(/* enabled= */ true),
         randomKeys,
+        repeatedKeys,
         recordedBuild,
         extrapolated);
   }
@@ -67,6 +71,7 @@ public record RunContext(
         counterparts,
         new PlaceholderExperiment(/* enabled= */ false),
         randomKeys,
+        repeatedKeys,
         recordedBuild,
         /* extrapolated= */ true);
   }
@@ -81,6 +86,7 @@ public record RunContext(
         counterparts,
         placeholders,
         randomKeys,
+        repeatedKeys,
         recordedBuild,
         extrapolated);
   }
@@ -95,6 +101,7 @@ public record RunContext(
         new Counterparts(replacement),
         new PlaceholderExperiment(/* enabled= */ false),
         randomKeys,
+        new RepeatedKeys(replacement.declarations()),
         recordedBuild,
         extrapolated);
   }
@@ -141,6 +148,7 @@ public record RunContext(
         new Counterparts(plan),
         new PlaceholderExperiment(/* enabled= */ true),
         new RandomKeyExperiment(plan.recording()),
+        new RepeatedKeys(plan.declarations()),
         recordedBuild,
         /* extrapolated= */ false);
   }

@@ -20,8 +20,23 @@ public final class RepeatedKeys {
   private final Declarations declarations;
   private final Map<String, Operation> receiptsByKey = new HashMap<>();
 
+  /**
+   * Shared by a plan's runs, so that a key's receipt does not depend on which actor sends it first.
+   */
+  private final Map<String, Operation> planReceiptsByKey;
+
   public RepeatedKeys(Declarations declarations) {
+    this(declarations, new HashMap<>());
+  }
+
+  private RepeatedKeys(Declarations declarations, Map<String, Operation> planReceiptsByKey) {
     this.declarations = declarations;
+    this.planReceiptsByKey = planReceiptsByKey;
+  }
+
+  /** Returns the instance for a further run of the same plan. */
+  public RepeatedKeys startRun() {
+    return new RepeatedKeys(declarations, planReceiptsByKey);
   }
 
   /**
@@ -36,7 +51,7 @@ public final class RepeatedKeys {
     }
     if (outcome.completion() == Completion.REPLIED
         && RecordedResponse.decode(outcome.response()).status() / 100 == 2) {
-      receiptsByKey.putIfAbsent(key.get(), outcome);
+      receiptsByKey.put(key.get(), planReceiptsByKey.computeIfAbsent(key.get(), unused -> outcome));
     }
     return receiptsByKey.getOrDefault(key.get(), outcome);
   }

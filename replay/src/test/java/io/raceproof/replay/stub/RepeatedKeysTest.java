@@ -30,6 +30,9 @@ class RepeatedKeysTest {
     assertThat(keys.selectOutcome(createCall("o7", ""), first)).isEqualTo(first.operation());
     assertThat(keys.selectOutcome(createCall(secondKey, ""), second))
         .isEqualTo((expectsFirstReceipt ? first : second).operation());
+    assertThat(keys.startRun().selectOutcome(createCall(secondKey, ""), second))
+        .as("in a run without the first call")
+        .isEqualTo((expectsFirstReceipt ? first : second).operation());
   }
 
   private static Event createCall(String key, String reply) {
