@@ -194,7 +194,7 @@ final class SuspectJudge {
     } else if (judgment instanceof Judgment.Undecided undecided) {
       runSurplusCalleesLive(suspect);
       clearance.addDoubt(new Verdict.Inconclusive(undecided.reason(), undecided.remedy()));
-    } else if (judgment instanceof Judgment.Anomalous anomaly) {
+    } else if (judgment instanceof Judgment.Anomalous anomaly && !isAcceptedRemainder(anomaly)) {
       if (!anomaly.isProven()) {
         runSurplusCalleesLive(suspect);
       }
@@ -224,14 +224,17 @@ final class SuspectJudge {
                 "lengthen the lease, and refuse a request that does not get the lock"));
   }
 
+  private boolean isAcceptedRemainder(Judgment.Anomalous anomaly) {
+    Proof earlier = options.goal().rerunProof();
+    return earlier != null
+        && options.provenCauses().isAcceptedRemainder(earlier, anomaly.assessment());
+  }
+
   /** Returns a proof only if no other schedule can improve on it. */
   private Optional<Proof> addRace(TrialJudge.JudgedRun run) throws IOException {
     Judgment.Anomalous anomaly = run.getAnomaly();
     Proof earlier = options.goal().rerunProof();
-    if (earlier != null
-        && options.provenCauses().isAcceptedRemainder(earlier, anomaly.assessment())) {
-      return Optional.empty();
-    }
+
     boolean repeats = earlier != null || options.variant() != null;
     if ((anomaly.isProven() || earlier != null) && belongsToAnotherSignature(anomaly)) {
       foreignHarms.add(run);
