@@ -36,16 +36,16 @@ and "no query waited for the lock" was true for the wrong reason. `SqlTopologyIT
 | JDBC: reading buffered results | The service's | No round trip | None | None |
 | Redis: identity, pre-images, `INFO clients` | Own | No | 200 ms, or 1 s once | One slot for each login, until 30 idle seconds, and given up near `maxclients`. 2 s without a reply |
 | MongoDB: indexes | Own | No, outside the pool | None | One connection for each round, closed after 30 s at most |
-| Kafka, RabbitMQ | None. The agent adds a header to messages | | None | |
+| Kafka, RabbitMQ | None. The agent adds a header to messages | | None | Room below a size limit. Kafka's header is left out above 64 KiB or near `max.request.size`. The limits of a topic or of RabbitMQ are unknown |
 | HTTP and gRPC headers | The service's | They are part of its request | None | Room below a server's limits. The header is left out near a likely one |
 | DNS for JDBC | Own. The release resolved on the service's thread | | None | |
-| DNS for MongoDB | The service's, just after the driver's own look-up | | None while the JVM caches addresses. **With a cache time of 0, one look-up without a bound** | |
+| DNS for MongoDB | None: the address is that of the driver's socket or channel | | None. With the asynchronous TLS channel, one look-up just after the driver's | |
 | Collectors: DNS, TLS and sockets | Own | No | None, and 3 s at the exit | |
 | Files: the agent's jar, class path digest, `/proc`, credentials, native library | Start-up or own threads | | The start-up | |
 | Files: the kill switch | Own | | None | |
 | Class files, through the service's class loader | The loading thread | | As long as the loader takes | |
 
-Two exceptions remain besides the one in bold. A login of the agent can take a server's last slot for some ms before it learns that, which the repeated login covers only
+Two exceptions remain. A login of the agent can take a server's last slot for some ms before it learns that, which the repeated login covers only
 for JDBC clients with the agent. A sandbox still queries the service's connection, where it owns the server.
 
 ## Locks

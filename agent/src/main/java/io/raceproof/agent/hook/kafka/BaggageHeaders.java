@@ -18,7 +18,24 @@ final class BaggageHeaders {
   /** A larger record may be near the size limit of its producer or topic. */
   private static final int MAX_RECORD_BYTES = 64 << 10;
 
+  /** Upper bounds for the framing of a batch with one record, and of each header. */
+  private static final int BATCH_FRAME_BYTES = 128;
+
+  private static final int HEADER_FRAME_BYTES = 10;
+
   private BaggageHeaders() {}
+
+  /** Whether {@code headers} and the record's framing take at most {@code freeBytes}. */
+  static boolean fitsRecord(Header[] headers, long freeBytes) {
+    long sizeBytes = BATCH_FRAME_BYTES;
+    for (Header header : headers) {
+      sizeBytes +=
+          HEADER_FRAME_BYTES
+              + header.key().getBytes(StandardCharsets.UTF_8).length
+              + (header.value() == null ? 0 : header.value().length);
+    }
+    return sizeBytes <= freeBytes;
+  }
 
   /**
    * Returns the {@code headers} of the record of {@code publish} with its context. A record that

@@ -4,6 +4,7 @@ import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.weave.Advice.After;
 import io.raceproof.agent.weave.Advice.Argument;
 import io.raceproof.agent.weave.Advice.Before;
+import io.raceproof.agent.weave.Advice.Field;
 import io.raceproof.agent.weave.Advice.MethodName;
 import io.raceproof.agent.weave.Advice.Return;
 import io.raceproof.agent.weave.Advice.This;
@@ -25,10 +26,11 @@ final class ProducerAdvice {
   private ProducerAdvice() {}
 
   @Before(type = PRODUCER, method = SEND, replaceArgument = 1)
-  static Callback beginSend(@This Object producer, @Argument(1) @Nullable Callback callback) {
+  static @Nullable Callback beginSend(
+      @This Object producer, @Argument(1) @Nullable Callback callback) {
     Send send = new Send(ProducerState.getState(producer), callback);
     CURRENT_SEND.set(send);
-    return send;
+    return send.getCallback();
   }
 
   /** Every version passes the serialized key and value to {@code partition}. */
@@ -36,13 +38,14 @@ final class ProducerAdvice {
   static void publishRecord(
       @Argument(0) ProducerRecord<?, ?> record,
       @Argument(1) byte @Nullable [] key,
-      @Argument(2) byte @Nullable [] value) {
+      @Argument(2) byte @Nullable [] value,
+      @Field("maxRequestSize") int maxRequestBytes) {
     Send send = CURRENT_SEND.get();
     if (send == null) {
       AgentRuntime.getBackend()
           .countUnwatched("kafka", "send whose interceptor or serializer sends");
     } else {
-      send.publishRecord(record, key, value);
+      send.publishRecord(record, key, value, maxRequestBytes);
     }
   }
 

@@ -93,7 +93,7 @@ final class SandboxProducerAdvice {
     } catch (RuntimeException failure) {
       throw new HostException(failure);
     }
-    send.publishRecord(record, key, value);
+    send.publishRecord(record, key, value, Integer.MAX_VALUE);
     TopicPartition partition =
         new TopicPartition(record.topic(), Objects.requireNonNullElse(record.partition(), 0));
     RecordMetadata metadata =

@@ -20,22 +20,35 @@ import org.jspecify.annotations.Nullable;
 final class Send implements Callback {
   private final ProducerState producer;
   private final @Nullable Callback callback;
+  private final boolean recorded = AgentRuntime.getBackend().isEnabled();
   private volatile @Nullable Task callbackTask;
   private volatile @Nullable Publish publish;
   private boolean published;
   private boolean partitioned;
   private boolean headersDue;
 
+  /** What the producer's {@code max.request.size} leaves beside the key and the value. */
+  private long freeBytes;
+
   Send(ProducerState producer, @Nullable Callback callback) {
     this.producer = producer;
     this.callback = callback;
   }
 
+  /** While recording is off, the producer's buffer keeps nothing of the agent. */
+  @Nullable Callback getCallback() {
+    return recorded ? this : callback;
+  }
+
   /** Call it on the sending thread. Only the first call has an effect. */
-  void publishRecord(ProducerRecord<?, ?> record, byte @Nullable [] key, byte @Nullable [] value) {
+  void publishRecord(
+      ProducerRecord<?, ?> record,
+      byte @Nullable [] key,
+      byte @Nullable [] value,
+      int maxRequestBytes) {
     if (!published) {
       published = true;
-      if (!AgentRuntime.getBackend().isEnabled()) {
+      if (!recorded || !AgentRuntime.getBackend().isEnabled()) {
         producer.skipPublish();
         return;
       }
@@ -48,6 +61,10 @@ final class Send implements Callback {
       publish = producer.addPublish(created) ? created : null;
       callbackTask = callback == null ? null : Tracer.forkCurrentTask();
       headersDue = true;
+      freeBytes =
+          (long) maxRequestBytes
+              - (key == null ? 0 : key.length)
+              - (value == null ? 0 : value.length);
     }
   }
 
@@ -57,7 +74,13 @@ final class Send implements Callback {
   Header[] writeContext(Header[] headers) {
     boolean due = headersDue && partitioned;
     headersDue &= !due;
-    return due ? BaggageHeaders.writeContext(headers, publish) : headers;
+    if (!due) {
+      return headers;
+    }
+    Header[] traced = BaggageHeaders.writeContext(headers, publish);
+    return BaggageHeaders.fitsRecord(traced, freeBytes)
+        ? traced
+        : BaggageHeaders.writeContext(headers, null);
   }
 
   void markPartitioned() {

@@ -8,6 +8,7 @@ import io.raceproof.agent.util.WeakIdentityMap;
 import io.raceproof.agent.weave.Advice.After;
 import io.raceproof.agent.weave.Advice.Argument;
 import io.raceproof.agent.weave.Advice.Before;
+import io.raceproof.agent.weave.Advice.Field;
 import io.raceproof.agent.weave.Advice.Return;
 import io.raceproof.agent.weave.Advice.This;
 import io.raceproof.agent.weave.Advice.Thrown;
@@ -43,10 +44,11 @@ final class ConnectionAdvice {
   }
 
   @After(type = CONNECTION, method = "open(")
-  static void identifyServer(@This InternalConnection connection) throws UnknownHostException {
+  static void identifyServer(@This InternalConnection connection, @Field("stream") Object stream)
+      throws UnknownHostException {
     MongoConnection state = CONNECTIONS.get(connection);
     if (state != null) {
-      state.markOpen(connection.getInitialServerDescription());
+      state.markOpen(connection.getInitialServerDescription(), stream);
     }
   }
 

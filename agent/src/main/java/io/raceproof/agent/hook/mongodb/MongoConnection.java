@@ -40,8 +40,8 @@ final class MongoConnection {
     this.source = source;
   }
 
-  void markOpen(ServerDescription description) throws UnknownHostException {
-    endpoint = MongoEndpoint.describeServer(source, description);
+  void markOpen(ServerDescription description, Object stream) throws UnknownHostException {
+    endpoint = MongoEndpoint.describeServer(source, description, stream);
   }
 
   /** {@code context} is the driver's, and leads to the command's session. */

@@ -31,13 +31,18 @@ record MongoEndpoint(String identity, String address, String hostName, SchemaRea
 
   /** Returns null for a server that a replay cannot stand in for. */
   static @Nullable MongoEndpoint describeServer(
-      OwnConnection.Source source, ServerDescription description) throws UnknownHostException {
+      OwnConnection.Source source, ServerDescription description, Object stream)
+      throws UnknownHostException {
     ServerAddress server = source.serverId().getAddress();
     if (isUnixSocket(server)) {
       new UnhookedUse("mongodb-unix-socket", "connection over a Unix socket").countUse();
       return null;
     }
-    MongoHints resolved = resolveAddress(server);
+    // In a sandbox, the address must be the one that prepareServer has named.
+    InetAddress connected =
+        AgentRuntime.getBackend().isReplay() ? null : StreamAddresses.findAddress(stream);
+    MongoHints resolved =
+        connected == null ? resolveAddress(server) : createHints(server, connected);
     String address = resolved.address();
     String identity =
         AgentRuntime.getBackend().isReplay() ? address : findIdentity(description, address);
@@ -69,7 +74,11 @@ record MongoEndpoint(String identity, String address, String hostName, SchemaRea
   }
 
   private static MongoHints resolveAddress(ServerAddress server) throws UnknownHostException {
-    String ipAddress = InetAddress.getAllByName(server.getHost())[0].getHostAddress();
+    return createHints(server, InetAddress.getAllByName(server.getHost())[0]);
+  }
+
+  private static MongoHints createHints(ServerAddress server, InetAddress resolved) {
+    String ipAddress = resolved.getHostAddress();
     return new MongoHints(
         ipAddress + ":" + server.getPort(),
         server.getHost().equals(ipAddress) ? "" : server.getHost(),

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.example.mongodb.MongoApplication;
+import com.example.mongodb.ResolverApplication;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
 import io.raceproof.agent.testing.InstrumentedJvm;
@@ -11,6 +12,7 @@ import io.raceproof.agent.testing.InstrumentedJvm.Mode;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.stores.mongodb.model.MongoCommand;
+import io.raceproof.stores.mongodb.model.MongoHints;
 import io.raceproof.stores.mongodb.server.MongoServer;
 import java.io.File;
 import java.io.IOException;
@@ -23,6 +25,7 @@ import java.util.stream.Stream;
 import org.bson.Document;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -110,6 +113,22 @@ class MongoClientIT {
             version,
             "shop:wrong@127.0.0.1:%d,other.invalid:1/?replicaSet=other&w=3")) {
       assertThat(waitForCommands(jvm).get(1).operation().response().toUtf8()).contains("Tr0ub4dor");
+    }
+  }
+
+  @Test
+  void recordsTheAddressThatTheClientsOwnResolverHasGiven() throws IOException {
+    String url =
+        "mongodb://shop:correct@shop.invalid:%d/?directConnection=true".formatted(server.getPort());
+    try (InstrumentedJvm jvm = InstrumentedJvm.start(ResolverApplication.class, url)) {
+      jvm.waitForExit();
+
+      assertThat(jvm.getOutput()).doesNotContain("raceproof-agent:");
+      Predicate<Event> isCommand = event -> event.kind() == EventKind.COMMAND;
+      assertThat(jvm.waitForEvents(events -> events.stream().anyMatch(isCommand)))
+          .filteredOn(isCommand)
+          .map(event -> MongoHints.fromBytes(event.operation().seedHints()).address())
+          .containsExactly("127.0.0.1:" + server.getPort());
     }
   }
 
