@@ -89,12 +89,12 @@ record ReportValidation(
 
   private static Veto createVeto(SandboxException failure) {
     Verdict.Inconclusive doubt = failure.toVerdict();
-    LOGGER.debug("the whole requests did not run: {}", doubt.describeReason());
+    // The reason for a missing operation names a recorded key, which a bundle must not keep.
     return new Veto(
-        "the requests could not run with all of their services, because "
+        "the requests could not run with all of their services. "
             + (doubt.missingOperation() == null
-                ? "one fails in the sandbox or has another build there; run raceproof doctor"
-                : "one needs a value or a reply that the recording lacks"),
+                ? doubt.describeReason()
+                : "One needs a value or a reply that the recording lacks"),
         doubt.missingOperation());
   }
 
