@@ -22,6 +22,7 @@ import io.raceproof.sandbox.isolation.Isolation;
 import io.raceproof.sandbox.testbed.BuildFingerprints;
 import io.raceproof.sandbox.testbed.ServiceCheck;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -212,13 +213,13 @@ public final class Sandbox implements AutoCloseable {
     lastRequestKilled = false;
     new WorkerImages(options.images(), configuration.services()).pullImages(request);
     HostProcess current = ensureHost(configuration, request.listServices());
-    long timeoutNanos = options.jobTimeout().toNanos();
+    Duration timeout = options.computeJobTimeout(request.listServices().size());
     long startNanos = System.nanoTime();
-    Future<?> killTask = current.killAfter(options.jobTimeout());
+    Future<?> killTask = current.killAfter(timeout);
     try {
       return current.sendRequest(request, sources);
     } catch (IOException | FormatException e) {
-      boolean timedOut = System.nanoTime() - startNanos >= timeoutNanos;
+      boolean timedOut = System.nanoTime() - startNanos >= timeout.toNanos();
       lastRequestKilled = !timedOut && current.wasKilled();
       current.close();
       if (lastRequestKilled) {
@@ -228,7 +229,7 @@ public final class Sandbox implements AutoCloseable {
       }
       throw new SandboxException(
           timedOut
-              ? "the replay exceeded its timeout of " + options.jobTimeout().toSeconds() + " s"
+              ? "the replay exceeded its timeout of " + timeout.toSeconds() + " s"
               : "the sandbox exited during the replay (" + e + ")",
           "see the sandbox worker's standard error");
     } finally {

@@ -32,6 +32,7 @@ public record SandboxOptions(
     @Nullable ImageStore images) {
   private static final int CORES_PER_SLOT = 2;
   private static final long MIN_SLOT_MEMORY_BYTES = 3L << 30;
+  private static final int SERVICE_COUNT_PER_TIMEOUT = 6;
 
   public SandboxOptions {
     if (slotCount < 1) {
@@ -83,6 +84,13 @@ public record SandboxOptions(
   public SandboxOptions withImages(ImageStore store) {
     return new SandboxOptions(
         slotCount, agentJar, isolation, mayRunUnisolated, jobTimeout, privatePaths, store);
+  }
+
+  /** A validation or a rerun starts all services of its requests, and its runs grow with them. */
+  Duration computeJobTimeout(int serviceCount) {
+    return jobTimeout
+        .multipliedBy(Math.max(serviceCount, SERVICE_COUNT_PER_TIMEOUT))
+        .dividedBy(SERVICE_COUNT_PER_TIMEOUT);
   }
 
   long getSlotMemoryBytes() {
