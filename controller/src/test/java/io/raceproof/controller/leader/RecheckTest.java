@@ -168,6 +168,7 @@ class RecheckTest {
       replayNewWitness(OFFSET);
     }
     leader.advanceSeconds(61);
+    leader.reportWorker(TestLeader.WORKER, 1);
 
     assertThat(leader.offerWitness(Samples.createAnomalyAt(1, leader.now)).accepted()).isTrue();
   }
