@@ -12,10 +12,10 @@
 | Is a job whose period is unknown due? | Prove | Anomaly |
 | Does the limit lapse? Does a request overdraw alone? Is the amount clamped at zero? | Prove | Anomaly |
 | A reader recovers the value. Does another show it? | Prove if unbound, clear if failed | Anomaly |
-| Does an expiring value reach an effect? Does a count decide anything? Does a reader bypass the copy? Does a refusal outlast its key? | Clear | Not cleared |
+| Does an expiring value reach an effect? Does a count decide anything? Does a reader bypass the copy? Does a refusal outlast its key? Is there a difference that no cell shows? | Clear | Not cleared |
 
 - **Left as it was:** A reader that cannot run after any order, as outside the catalog, does not block a proof, or no key with such a reader would be reported. A site whose probed keys are all persistent is trusted
   if its process sets no expiry on the pattern: at over ten commands a second, most keys are unprobed.
 - **Test:** `UnknownInputTest`, `TtlEstimatorTest`, `RedisStoreTest`.
-- **Cost:** Six of the 116 recorded proofs became anomalies, because their trials predate two of these experiments, and a missing one had counted as "no". Recorded again, all six hold.
+- **Cost:** Seven of the 116 recorded proofs, and three of the long cases, became anomalies: their trials lack an experiment, and a missing one had counted as "no". Recorded again, all ten hold.
   Without pre-images, a lost write that keeps its key's time to live is an anomaly. An older node ignores the -1, and an older agent never sends it.

@@ -15,11 +15,13 @@ import io.raceproof.oracle.outcome.NoiseLabel;
 import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.oracle.outcome.Observer;
 import io.raceproof.oracle.outcome.OutsideCall;
+import io.raceproof.oracle.outcome.Ternary;
 import io.raceproof.oracle.outcome.Tokens;
 import io.raceproof.oracle.proof.Proofs;
 import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Resource;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -110,14 +112,32 @@ public final class HarmOracle {
     raw.addReferences(Set.of());
     Judgment judgment = judgeCells(suspect, raw, reusesJudgments);
     if (judgment instanceof Judgment.Harmless || judgment instanceof Judgment.Benign) {
-      judgment =
-          new HiddenDifferences(raw, createHiddenJudge(suspect)).judgeDifference().orElse(judgment);
+      judgment = judgeHiddenDifference(suspect, raw).orElse(judgment);
     }
     return isProven(judgment)
             || judgment instanceof Judgment.Harmless
             || judgment instanceof Judgment.Benign
         ? judgment
         : proveTimedOutEffect(raw).orElse(judgment);
+  }
+
+  private Optional<Judgment> judgeHiddenDifference(Subject.Suspect suspect, Comparison raw) {
+    List<Judgment> found = new ArrayList<>();
+    Ternary result =
+        context
+            .observer()
+            .evaluate(
+                () ->
+                    new HiddenDifferences(raw, createHiddenJudge(suspect))
+                        .judgeDifference()
+                        .map(found::add)
+                        .isPresent());
+    return result == Ternary.UNKNOWN
+        ? Optional.of(
+            new Judgment.Undecided(
+                "The stores end as after a serial order, but an experiment on the run's answers or generated values could not run",
+                "add the services that the requests and their readers call to services"))
+        : found.stream().findFirst();
   }
 
   private static boolean isProven(Judgment judgment) {

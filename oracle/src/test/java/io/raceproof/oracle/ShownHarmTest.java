@@ -48,7 +48,13 @@ class ShownHarmTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"work item, ANOMALY", "daily marker, ANOMALY", "lock, CLEARED", "run count, CLEARED"})
+  @CsvSource({
+    "work item, ANOMALY",
+    "daily marker, ANOMALY",
+    "remote item, ANOMALY",
+    "lock, CLEARED",
+    "run count, CLEARED"
+  })
   void trustsAJobOnlyIfItsNextRunRepairsToo(String gate, State expected) {
     ModelLaboratory laboratory =
         createDeposits(Map.of("balance:a7", "1000", "pending", "a7", "runs", "4"), "balance:a7");
@@ -58,11 +64,12 @@ class ShownHarmTest {
         .isEqualTo(expected);
   }
 
-  @Test
-  void takesNoWriteToAnotherFieldForARepair() {
+  @ParameterizedTest
+  @CsvSource({"visit time", "bonus point", "view count"})
+  void takesNoOtherWriteOfAReaderForARepair(String write) {
     ModelLaboratory laboratory =
         createDeposits(Map.of("member:a7#points", "1000"), "member:a7#points");
-    laboratory.setPage("member:a7", ShopScenarios::showTier);
+    laboratory.setPage("member:a7", client -> ShopScenarios.showTier(client, write));
 
     assertThat(Judgments.getState(laboratory.judgeInterleavings(Declarations.NONE)))
         .isEqualTo(State.PROVEN);
@@ -124,6 +131,8 @@ class ShownHarmTest {
           switch (gate) {
             case "work item" -> client.getAndDelete("pending") != null;
             case "daily marker" -> client.compareAndSet("retained:refilled", null, "true");
+            case "remote item" ->
+                !client.postWithReply("orders:80", "/claim", "limit=1", "", "account=a7").isEmpty();
             case "lock" -> client.compareAndSet("lock", null, "held");
             default ->
                 client.compareAndSet("runs", client.get("runs"), client.getNumber("runs") + 1);
@@ -135,9 +144,15 @@ class ShownHarmTest {
       return "";
     }
 
-    static String showTier(ModelClient client) {
+    static String showTier(ModelClient client, String write) {
       long points = client.getNumber("member:a7#points");
-      client.set("member:a7#visited", client.readClock());
+      if (write.equals("visit time")) {
+        client.set("member:a7#visited", client.readClock());
+      } else if (write.equals("bonus point")) {
+        client.increment("member:a7#points", 5);
+      } else if (points > 1110) {
+        client.increment("top-views", 1);
+      }
       return points > 1020 ? "gold" : "basic";
     }
 

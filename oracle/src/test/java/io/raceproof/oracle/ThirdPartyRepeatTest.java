@@ -28,9 +28,12 @@ class ThirdPartyRepeatTest {
         "pay:80  | {'customer':{'reference':'u#'},'reference':'o7'} | {'id':'ch_8f3a2c0'} | CLEARED",
         "pay:80  | {'units':[{'reference':'o7','amount':70}]} | {'id':'ch_8f3a2c0'} | CLEARED",
         "pay:800# | {'reference':'o7'} | {'id':'ch_8f3a2c0'} | CLEARED",
+        "pay:800# | {'reference':'o7'} | {'id':'ch_8f3a2c#'} | INCONCLUSIVE",
         "pay:80  | {'order':'o7'} | {'id':'ch_8f3a2c0','request_id':'req_77c1#'} | ANOMALY",
         "pay:80  | {'order':'o7'} | {'charge':'ch_8f3a2c0','log':'77c1#'} | ANOMALY",
         "pay:80  | {'order':'o7'} | {'id':'ch_8f3a2c#','account':'acct_77c1d0'} | PROVEN",
+        "pay:80  | {'order':'o7'} | {'charges':[{'id':'ch_8f3a2c0','log':'77c1#'}]} | ANOMALY",
+        "pay:80  | {'order':'o7'} | {'data':{'id':'ch_8f3a2c#','shop':{'id':'acct_77c1d0'}}} | PROVEN",
         "pay:80  | {'order':'o7'} | {'charge':'ch_8f3a2c#','fee':30,'created':1800000000} | PROVEN"
       })
   void countsCallsThatTheThirdPartyPerformed(

@@ -9,10 +9,12 @@ import io.raceproof.protocol.http.HttpHeader;
 import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.protocol.http.RecordedResponse;
 import io.raceproof.protocol.run.RunStep;
+import io.raceproof.protocol.run.StoredValue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -87,6 +89,15 @@ public final class Messages {
 
   /** Lists the status, redirect target and body of a response. */
   public static List<Leaf> listResults(Event event) {
+    return listResults(event, body -> Leaf.listAll("", body));
+  }
+
+  /** As {@link #listResults(Event)}, but the index of an array's element is part of its path. */
+  public static List<Leaf> listIndexedResults(Event event) {
+    return listResults(event, body -> Leaf.listIndexed(StoredValue.ofScalar(body)));
+  }
+
+  private static List<Leaf> listResults(Event event, Function<Bytes, List<Leaf>> bodyParser) {
     List<Leaf> leaves = new ArrayList<>();
     decodeResponse(event)
         .ifPresent(
@@ -96,7 +107,7 @@ public final class Messages {
                 HttpHeader.findValue(response.headers(), name)
                     .ifPresent(value -> leaves.add(new Leaf(name, "", name + " " + value, false)));
               }
-              leaves.addAll(Leaf.listAll("", HttpBodies.decodeBody(response)));
+              leaves.addAll(bodyParser.apply(HttpBodies.decodeBody(response)));
             });
     return leaves;
   }

@@ -1,33 +1,25 @@
 package io.raceproof.oracle.proof;
 
 import io.raceproof.oracle.comparison.Comparison;
-import io.raceproof.oracle.comparison.Inputs;
 import io.raceproof.oracle.comparison.Phrases;
+import io.raceproof.oracle.comparison.Receipts;
 import io.raceproof.oracle.comparison.cause.DoubleWins;
 import io.raceproof.oracle.comparison.cause.Effects;
 import io.raceproof.oracle.comparison.cause.Violation;
 import io.raceproof.oracle.comparison.probe.Continuation;
 import io.raceproof.oracle.comparison.probe.Probes;
-import io.raceproof.oracle.outcome.Leaf;
-import io.raceproof.oracle.outcome.Messages;
 import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.oracle.outcome.OutsideCall;
-import io.raceproof.oracle.outcome.Timestamps;
 import io.raceproof.oracle.outcome.Tokens;
 import io.raceproof.protocol.config.Dependency;
-import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.finding.Certificate;
 import io.raceproof.protocol.finding.ProofKind;
-import io.raceproof.protocol.run.RunStep;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -35,9 +27,6 @@ import java.util.stream.Stream;
  * request that arrives twice makes a later request or job move more than after every serial order.
  */
 record DuplicateEffect(Comparison comparison, Violation violation) {
-  private static final Pattern ID_NAME = Pattern.compile("(.*[._])?(id|location)|.*I[dD]");
-  private static final int MIN_RECEIPT_LENGTH = 8;
-
   Optional<ProvenHarm> findProof() {
     return (violation.kind() == Violation.Kind.REPEATED_EFFECT
             ? findRepeatedCall()
@@ -69,7 +58,7 @@ record DuplicateEffect(Comparison comparison, Violation violation) {
                 exceeds
                     && isSameWork(repeats)
                     && repeats.stream().noneMatch(this::mayUndoOwnEffect)
-                    && areSeparateAcceptances(repeats));
+                    && Receipts.areSeparateAcceptances(repeats));
   }
 
   /** Different calls of different requests are two purchases, even on one account. */
@@ -166,70 +155,6 @@ record DuplicateEffect(Comparison comparison, Violation violation) {
                     .ifPresent(
                         number -> totals.merge(argument.getName(), number, BigDecimal::add)));
     return totals;
-  }
-
-  /**
-   * Whether the third party performed each of {@code calls}: the replies have one form, and the
-   * effect is declared repeatable or production got a receipt for each.
-   */
-  static boolean areSeparateAcceptances(List<OutsideCall> calls) {
-    return calls.stream()
-                .filter(call -> !call.presumedAccepted())
-                .map(DuplicateEffect::classifyReply)
-                .distinct()
-                .count()
-            <= 1
-        && (Objects.requireNonNull(calls.get(0).effect()).repeatable() || haveOwnReceipts(calls));
-  }
-
-  /** Reduces a reply to its structure and words, without its receipt ids and what it echoes. */
-  private static List<String> classifyReply(OutsideCall call) {
-    Set<String> echoedWords = call.collectArgumentWords();
-    return Messages.listResults(call.getEvent()).stream()
-        .map(
-            leaf ->
-                leaf.getName()
-                    + (!leaf.field().isEmpty() && !leaf.field().equals("location")
-                        ? leaf.value()
-                        : Tokens.streamWords(KeyPattern.inferPattern(leaf.value()))
-                                .filter(word -> !echoedWords.contains(word))
-                                .toList()
-                                .toString()
-                            + leaf.value().equals("0")))
-        .sorted()
-        .toList();
-  }
-
-  /**
-   * Whether production accepted each call, and did not answer them with one and the same receipt.
-   * Replies that share an id may differ in the id of their transmission, so only a different {@code
-   * id} field outweighs a shared one.
-   */
-  private static boolean haveOwnReceipts(List<OutsideCall> calls) {
-    List<List<Leaf>> replies =
-        calls.stream().map(call -> Messages.listResults(call.getEvent())).toList();
-    Map<Boolean, List<Leaf>> leavesBySharing =
-        replies.get(0).stream()
-            .collect(
-                Collectors.partitioningBy(
-                    leaf -> replies.stream().allMatch(reply -> reply.contains(leaf))));
-    boolean identical = replies.stream().distinct().count() == 1;
-    Set<String> echoedWords = calls.get(0).collectArgumentWords();
-    return calls.stream().allMatch(call -> call.step().execution() == RunStep.Execution.RECORDED)
-        && (leavesBySharing.getOrDefault(false, List.of()).stream()
-                .anyMatch(leaf -> leaf.getName().equals("id"))
-            || leavesBySharing.getOrDefault(true, List.of()).stream()
-                .filter(leaf -> identical || mayBeReceipt(leaf))
-                .flatMap(leaf -> Inputs.collectVariableWords(leaf.value()).stream())
-                .allMatch(word -> word.matches("0+|20[0-2]") || echoedWords.contains(word)));
-  }
-
-  /** Separate charges share their fees, codes and dates too. */
-  private static boolean mayBeReceipt(Leaf leaf) {
-    return ID_NAME.matcher(leaf.getName()).matches()
-        || (leaf.value().length() >= MIN_RECEIPT_LENGTH
-            && Timestamps.streamInstants(leaf.value()).findAny().isEmpty()
-            && !leaf.field().endsWith("status"));
   }
 
   private static Certificate.Difference nameEffect(OutsideCall call, String argument) {

@@ -2,6 +2,7 @@ package io.raceproof.oracle.proof;
 
 import io.raceproof.oracle.comparison.Amounts;
 import io.raceproof.oracle.comparison.Comparison;
+import io.raceproof.oracle.comparison.Receipts;
 import io.raceproof.oracle.comparison.Refusal;
 import io.raceproof.oracle.comparison.cause.DoubleWins;
 import io.raceproof.oracle.comparison.cause.Effects;
@@ -181,7 +182,7 @@ record SingleUse(DoubleWins wins, Comparison comparison) {
         && comparison
             .streamFullRuns()
             .anyMatch(serial -> Effects.streamAccepted(serial).count() < calls.size())
-        && (repeats.isEmpty() || DuplicateEffect.areSeparateAcceptances(repeats));
+        && (repeats.isEmpty() || Receipts.areSeparateAcceptances(repeats));
   }
 
   /**

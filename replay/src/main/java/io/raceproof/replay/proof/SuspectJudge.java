@@ -118,16 +118,20 @@ final class SuspectJudge {
 
   /**
    * Lists the races that remain once no proof holds for the contested key, that key's own first.
-   * Another signature's race is left out only if a report is known to hold it. A rerun and a
-   * variant ask for one particular harm.
+   * Another signature's race is left out only if a report is known to hold it. A rerun asks for one
+   * particular harm.
    */
   private List<TrialJudge.JudgedRun> listRemainingRaces() {
-    boolean takesOtherRaces = options.recordedBuild() && options.variant() == null;
+    boolean takesOtherRaces = options.recordedBuild();
     return Stream.concat(
             anomalies.stream()
                 .filter(
                     run -> foreignHarms.isEmpty() || !belongsToAnotherSignature(run.getAnomaly())),
-            foreignHarms.stream().filter(run -> takesOtherRaces && !hasReport(run.getAnomaly())))
+            foreignHarms.stream()
+                .filter(
+                    run ->
+                        takesOtherRaces
+                            && (options.variant() != null || !hasReport(run.getAnomaly()))))
         .sorted(
             Comparator.comparing(
                     (TrialJudge.JudgedRun run) -> belongsToAnotherSignature(run.getAnomaly()))

@@ -3,6 +3,7 @@ package io.raceproof.oracle.comparison.hidden;
 import io.raceproof.oracle.Judgment;
 import io.raceproof.oracle.comparison.Comparison;
 import io.raceproof.oracle.comparison.Phrases;
+import io.raceproof.oracle.comparison.Receipts;
 import io.raceproof.oracle.comparison.cause.Violation;
 import io.raceproof.oracle.comparison.probe.Healing;
 import io.raceproof.oracle.outcome.Cell;
@@ -16,12 +17,14 @@ import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.run.RunStep;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +52,7 @@ public record HiddenDifferences(Comparison raw, Judge judge) {
 
   public Optional<Judgment> judgeDifference() {
     return findUnsettledCall()
+        .or(this::findUnsharedKey)
         .or(this::findSharedAnswer)
         .or(this::findLostReordering)
         .or(this::findDivergedCopy)
@@ -86,6 +90,47 @@ public record HiddenDifferences(Comparison raw, Judge judge) {
                     call.getAddress()
                         + " is sent more often than in any serial order, and no reply shows whether it was accepted",
                     "wait for an occurrence in which the third party answers with a success or a refusal"));
+  }
+
+  /**
+   * Addresses of one pattern are taken for one third party, unless each issues a receipt for a key.
+   */
+  private Optional<Judgment> findUnsharedKey() {
+    List<List<OutsideCall>> unshared = listUnsharedKeys(raw.getSuspect());
+    return unshared.stream()
+        .filter(
+            calls ->
+                raw.streamFullRuns()
+                    .allMatch(serial -> listUnsharedKeys(serial).size() < unshared.size()))
+        .findFirst()
+        .map(
+            calls ->
+                new Judgment.Undecided(
+                    calls.stream()
+                            .map(OutsideCall::getAddress)
+                            .distinct()
+                            .collect(Collectors.joining(" and "))
+                        + " get one idempotency key, and each answers with a receipt of its own",
+                    "send all attempts with one key to one address"));
+  }
+
+  private static List<List<OutsideCall>> listUnsharedKeys(Observation run) {
+    return run.getCalls().stream()
+        .filter(
+            call ->
+                call.effect() != null
+                    && call.findIdempotencyKey().isPresent()
+                    && !OutsideCall.selectAccepted(List.of(call)).isEmpty())
+        .collect(
+            Collectors.groupingBy(
+                OutsideCall::findIdempotencyKey, LinkedHashMap::new, Collectors.toList()))
+        .values()
+        .stream()
+        .filter(
+            calls ->
+                calls.stream().map(OutsideCall::getAddress).distinct().count() > 1
+                    && Receipts.areDifferent(calls))
+        .toList();
   }
 
   /** A Redis channel stores no message, so one that no live subscriber receives is in no cell. */

@@ -2,12 +2,13 @@ package io.raceproof.oracle.comparison.hidden;
 
 import io.raceproof.oracle.comparison.Comparison;
 import io.raceproof.oracle.comparison.cause.Violation;
+import io.raceproof.oracle.outcome.Leaf;
 import io.raceproof.oracle.outcome.Messages;
 import io.raceproof.oracle.outcome.Observation;
-import io.raceproof.protocol.http.RecordedResponse;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * Finds a request that is rejected only if it overlaps another, by a status that is no abort. A
@@ -16,9 +17,19 @@ import java.util.Set;
 record SpuriousRejections(Comparison raw) {
   /**
    * RFC 9110 defines these as statements about the client or the resource: unauthorized, forbidden,
-   * not found and gone.
+   * not found and gone. gRPC has codes for the first three.
    */
-  private static final Set<Integer> FINAL_STATUSES = Set.of(401, 403, 404, 410);
+  private static final Set<String> FINAL_STATUSES =
+      Set.of(
+          "HTTP 401",
+          "HTTP 403",
+          "HTTP 404",
+          "HTTP 410",
+          "grpc-status 16",
+          "grpc-status 7",
+          "grpc-status 5");
+
+  private static final Pattern SUCCESS = Pattern.compile("HTTP [23]\\d\\d|grpc-status 0");
 
   Optional<Violation> findViolation() {
     return raw.streamActors()
@@ -32,7 +43,7 @@ record SpuriousRejections(Comparison raw) {
                                 .allMatch(
                                     serial ->
                                         findStatus(serial, actor)
-                                            .filter(other -> other < 400)
+                                            .filter(SUCCESS.asMatchPredicate())
                                             .isPresent()))
                     .stream())
         .findFirst()
@@ -42,15 +53,17 @@ record SpuriousRejections(Comparison raw) {
                     raw,
                     Violation.Kind.SPURIOUS_REJECTION,
                     List.of(),
-                    "a client gets status "
+                    "a client gets "
                         + status
                         + " for a request that succeeds in every serial order"));
   }
 
-  private static Optional<Integer> findStatus(Observation run, int actor) {
-    return run.getBehavior(actor)
-        .findRoot()
-        .flatMap(Messages::decodeResponse)
-        .map(RecordedResponse::status);
+  /** The status of gRPC follows that of its HTTP response. */
+  private static Optional<String> findStatus(Observation run, int actor) {
+    return run.getBehavior(actor).findRoot().stream()
+        .flatMap(root -> Messages.listResults(root).stream())
+        .filter(leaf -> leaf.field().endsWith("status"))
+        .map(Leaf::value)
+        .reduce((http, grpc) -> grpc);
   }
 }

@@ -419,14 +419,16 @@ public record Healing(Comparison comparison) {
                                     .getBehavior(0)
                                     .listOperationKeys()
                                     .equals(expected.getBehavior(0).listOperationKeys())
-                                || changesCell(actual, cell)
+                                || (changesCell(actual, cell) && actual.agreesOn(cell, expected))
                                 || readsByStaleValue(actual, expected, cell)
                                 || (!probe.own()
                                     && (hasSurplus(cell)
                                         || new BypassedCopies(comparison, probe, reference)
                                             .isBypassed(cell, actual))))
                     .filter(
-                        actual -> restoresCell(actual, expected, cell) || showsActorsWork(probe)))
+                        actual ->
+                            restoresCell(actual, expected, cell)
+                                || (hasOtherSource(actual, cell) && showsActorsWork(probe))))
         .isPresent();
   }
 
@@ -435,6 +437,28 @@ public record Healing(Comparison comparison) {
     return probed.isWritten(cell)
         && !probed.agreesOn(
             cell, comparison.getObserver().observeRaw(comparison.getSuspect().getSubject()));
+  }
+
+  /**
+   * Whether the reader has anything else from which to derive the right value: a surplus to merge,
+   * a callee, or other data that the actors changed.
+   */
+  private boolean hasOtherSource(Observation probed, Cell cell) {
+    Observation suspect = comparison.getSuspect();
+    return hasSurplus(cell)
+        || probed.streamEvents().anyMatch(event -> event.kind() == EventKind.CALL)
+        || suspect.listDifferences(comparison.getSeed()).stream()
+            .filter(other -> other.isState() && !other.equals(cell))
+            .anyMatch(
+                other ->
+                    probed
+                        .streamAccesses()
+                        .anyMatch(
+                            read ->
+                                read.getType().isRead()
+                                    && !read.isAddition()
+                                    && comparison.haveSamePattern(
+                                        read.getKey(), comparison.findConcreteKey(other))));
   }
 
   /** A reader that answers the same whatever the actors did says nothing of their result. */

@@ -3,9 +3,16 @@ package io.raceproof.oracle.comparison.probe;
 import io.raceproof.oracle.comparison.Comparison;
 import io.raceproof.oracle.experiment.Probe;
 import io.raceproof.oracle.outcome.Cell;
+import io.raceproof.oracle.outcome.Messages;
 import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.oracle.outcome.StepAccess;
+import io.raceproof.oracle.outcome.Tokens;
 import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.run.RunStep;
+import java.util.Collections;
+import java.util.Optional;
+import java.util.Set;
 
 /**
  * Tests whether a job would reach a key in every run. A probe starts from what the job's recorded
@@ -18,16 +25,46 @@ record JobRecurrence(Comparison comparison) {
     Probes probes = new Probes(comparison);
     Probe first = job.probe();
     Probe second = first.withDelay(first.delay().plus(comparison.getMaxStaleness()));
-    return probes
-            .runProbe(job, comparison.getSuspect().toExperiment())
-            .filter(run -> !consumesState(run))
-            .isPresent()
+    Optional<Observation> once = probes.runProbe(job, comparison.getSuspect().toExperiment());
+    if (once.filter(run -> !mayConsumeRemoteItem(run, cell)).isEmpty()) {
+      return false;
+    }
+    return !consumesState(once.get())
         || comparison
             .getObserver()
             .observeRaw(comparison.getSuspect().toExperiment().withProbe(first).withProbe(second))
             .filter(
                 run -> run.streamAccesses().anyMatch(access -> probes.concernsCell(access, cell)))
             .isPresent();
+  }
+
+  /**
+   * Whether a stub names the entity to the job, and a call may change that stub's state. A stub
+   * would name it again in any number of runs.
+   */
+  private boolean mayConsumeRemoteItem(Observation run, Cell cell) {
+    Set<String> ids = comparison.getInputs().collectIds(comparison.findConcreteKey(cell));
+    return run.getRun().steps().stream()
+        .filter(
+            step ->
+                step.event().kind() == EventKind.CALL && step.execution() != RunStep.Execution.LIVE)
+        .map(RunStep::event)
+        .filter(
+            call ->
+                run.getCalls().stream()
+                    .anyMatch(
+                        unsafe ->
+                            unsafe
+                                .getEvent()
+                                .operation()
+                                .target()
+                                .equals(call.operation().target())))
+        .filter(
+            call ->
+                Collections.disjoint(ids, Tokens.collectWords(call.operation().request().toUtf8())))
+        .flatMap(call -> Messages.listResults(call).stream())
+        .flatMap(leaf -> Tokens.streamWords(leaf.getName() + " " + leaf.value()))
+        .anyMatch(ids::contains);
   }
 
   /** Whether the job reads and changes keys of a pattern that no actor writes. */

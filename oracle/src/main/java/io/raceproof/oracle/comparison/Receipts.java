@@ -1,0 +1,96 @@
+package io.raceproof.oracle.comparison;
+
+import io.raceproof.oracle.outcome.Leaf;
+import io.raceproof.oracle.outcome.Messages;
+import io.raceproof.oracle.outcome.OutsideCall;
+import io.raceproof.oracle.outcome.Timestamps;
+import io.raceproof.oracle.outcome.Tokens;
+import io.raceproof.protocol.event.KeyPattern;
+import io.raceproof.protocol.run.RunStep;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+
+/** Decides from its replies whether a third party performed each of several calls. */
+public final class Receipts {
+  private static final Pattern ID_NAME = Pattern.compile("(.*[._])?(id|location)|.*I[dD]");
+  private static final int MIN_RECEIPT_LENGTH = 8;
+
+  private Receipts() {}
+
+  /**
+   * Whether the third party performed each of {@code calls}: the replies have one form, and the
+   * effect is declared repeatable or production got a receipt for each.
+   */
+  public static boolean areSeparateAcceptances(List<OutsideCall> calls) {
+    return calls.stream()
+                .filter(call -> !call.presumedAccepted())
+                .map(Receipts::classifyReply)
+                .distinct()
+                .count()
+            <= 1
+        && (Objects.requireNonNull(calls.get(0).effect()).repeatable() || haveOwnReceipts(calls));
+  }
+
+  /** Reduces a reply to its structure and words, without its receipt ids and what it echoes. */
+  private static List<String> classifyReply(OutsideCall call) {
+    Set<String> echoedWords = call.collectArgumentWords();
+    return Messages.listResults(call.getEvent()).stream()
+        .map(
+            leaf ->
+                leaf.getName()
+                    + (!leaf.field().isEmpty() && !leaf.field().equals("location")
+                        ? leaf.value()
+                        : Tokens.streamWords(KeyPattern.inferPattern(leaf.value()))
+                                .filter(word -> !echoedWords.contains(word))
+                                .toList()
+                                .toString()
+                            + leaf.value().equals("0")))
+        .sorted()
+        .toList();
+  }
+
+  /**
+   * Whether production accepted each call, and did not answer them with one and the same receipt.
+   * Replies that share an id may differ in the id of their transmission, so only a different
+   * outermost {@code id} field outweighs a shared one.
+   */
+  private static boolean haveOwnReceipts(List<OutsideCall> calls) {
+    List<List<Leaf>> replies =
+        calls.stream().map(call -> Messages.listIndexedResults(call.getEvent())).toList();
+    Predicate<Leaf> isShared = leaf -> replies.stream().allMatch(reply -> reply.contains(leaf));
+    boolean identical = replies.stream().distinct().count() == 1;
+    Set<String> echoedWords = calls.get(0).collectArgumentWords();
+    return calls.stream().allMatch(call -> call.step().execution() == RunStep.Execution.RECORDED)
+        && (replies.get(0).stream()
+                .filter(
+                    leaf ->
+                        ("." + leaf.getName()).endsWith(".id")
+                            && !echoedWords.contains(leaf.value()))
+                .min(Comparator.comparingInt(leaf -> leaf.getName().split("\\.", -1).length))
+                .filter(isShared.negate())
+                .isPresent()
+            || replies.get(0).stream()
+                .filter(isShared)
+                .filter(leaf -> identical || mayBeReceipt(leaf))
+                .flatMap(leaf -> Inputs.collectVariableWords(leaf.value()).stream())
+                .allMatch(word -> word.matches("0+|20[0-2]") || echoedWords.contains(word)));
+  }
+
+  /** Separate charges share their fees, codes and dates too. */
+  private static boolean mayBeReceipt(Leaf leaf) {
+    return ID_NAME.matcher(leaf.getName()).matches()
+        || (leaf.value().length() >= MIN_RECEIPT_LENGTH
+            && Timestamps.streamInstants(leaf.value()).findAny().isEmpty()
+            && !leaf.field().endsWith("status"));
+  }
+
+  /** Whether production's replies to {@code calls} name different receipts. */
+  public static boolean areDifferent(List<OutsideCall> calls) {
+    return haveOwnReceipts(calls)
+        && calls.stream().map(call -> Messages.listResults(call.getEvent())).distinct().count() > 1;
+  }
+}
