@@ -50,6 +50,15 @@ class RefusalByBranchTest {
   }
 
   @Test
+  void provesADoubleChargeWhoseLoserFailsAfterwards() {
+    ModelScenario scenario =
+        ModelScenario.createTwin("a late duplicate key")
+            .withRequests("/pay?order=", List.of("o7", "o7"), SaleScenarios::payOrder);
+
+    assertThat(Judgments.getState(scenario.judgeAllInterleavings(false))).isEqualTo(State.PROVEN);
+  }
+
+  @Test
   void provesNoLostSettingThatASerialOrderReplacesToo() {
     ModelLaboratory laboratory =
         ModelLaboratory.of(
@@ -99,6 +108,16 @@ class RefusalByBranchTest {
               + (cached == null ? "" : " (cached)")
           : client.postWithReply(
               "maps:80", "/estimates", "query=near-" + geocode, "", "est77c1" + geocode);
+    }
+
+    static String payOrder(ModelClient client, String order) {
+      if (client.get("payment:" + order) != null) {
+        return "paid";
+      }
+      client.post("/charges", "order=" + order + "&amount=70", "");
+      return client.takeBranch(3, client.compareAndSet("payment:" + order, null, "done"))
+          ? "paid"
+          : client.refuseRequest(500);
     }
 
     static String replaceProfile(ModelClient client, String theme) {

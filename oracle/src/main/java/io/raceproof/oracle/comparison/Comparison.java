@@ -540,6 +540,7 @@ public final class Comparison {
   public boolean isToldOfSuccess(int actor) {
     return getAcceptance(actor) == Acceptance.ACCEPTED
         && !suspect.getBehavior(actor).hasOtherDecision(getSoloBehavior(actor))
+        && !new ContentionBranches(this).changesAnswer(actor)
         && !hasErrorStatus(suspect, actor)
         && !isReadOnly(actor);
   }

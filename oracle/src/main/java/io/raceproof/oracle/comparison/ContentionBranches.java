@@ -21,7 +21,22 @@ record ContentionBranches(Comparison comparison) {
     }
   }
 
+  /** Whether an actor stores or sends something else after such a branch, which may undo a harm. */
   boolean hasReaction() {
+    return comparison.streamActors().anyMatch(actor -> takesBranch(actor) && hasOtherOutput(actor));
+  }
+
+  /** Whether {@code actor} answers otherwise after such a branch. That undoes no effect. */
+  boolean changesAnswer(int actor) {
+    return takesBranch(actor)
+        && !comparison
+            .getSuspect()
+            .getBehavior(actor)
+            .answer()
+            .equals(comparison.getSoloBehavior(actor).answer());
+  }
+
+  private boolean takesBranch(int actor) {
     Set<Outcome> serialOutcomes =
         comparison
             .streamSerialRuns()
@@ -34,15 +49,10 @@ record ContentionBranches(Comparison comparison) {
             .map(Branch::traceId)
             .collect(Collectors.toSet());
     return comparison
-        .streamActors()
-        .filter(
-            actor ->
-                comparison
-                    .getSuspect()
-                    .getBehavior(actor)
-                    .streamEvents()
-                    .anyMatch(event -> traceIds.contains(event.position().traceId())))
-        .anyMatch(this::hasOtherOutput);
+        .getSuspect()
+        .getBehavior(actor)
+        .streamEvents()
+        .anyMatch(event -> traceIds.contains(event.position().traceId()));
   }
 
   private Stream<Branch> streamBranches(Observation run) {
@@ -51,19 +61,18 @@ record ContentionBranches(Comparison comparison) {
 
   private boolean hasOtherOutput(int actor) {
     Observation suspect = comparison.getSuspect();
-    return !suspect.getBehavior(actor).answer().equals(comparison.getSoloBehavior(actor).answer())
-        || Stream.concat(
-                suspect.streamCells().filter(cell -> isStoredBy(cell, actor)),
-                OutsideCall.selectAccepted(suspect.getCalls()).stream()
-                    .filter(call -> call.getActor() == actor)
-                    .map(suspect::getCell))
-            .anyMatch(
-                cell ->
-                    cell.element() == null
-                        ? !comparison.getSoloRun(actor).agreesOn(cell, suspect)
-                        : comparison
-                            .streamActors()
-                            .allMatch(each -> comparison.getSoloRun(each).getValue(cell) == null));
+    return Stream.concat(
+            suspect.streamCells().filter(cell -> isStoredBy(cell, actor)),
+            OutsideCall.selectAccepted(suspect.getCalls()).stream()
+                .filter(call -> call.getActor() == actor)
+                .map(suspect::getCell))
+        .anyMatch(
+            cell ->
+                cell.element() == null
+                    ? !comparison.getSoloRun(actor).agreesOn(cell, suspect)
+                    : comparison
+                        .streamActors()
+                        .allMatch(each -> comparison.getSoloRun(each).getValue(cell) == null));
   }
 
   /** A value that several actors write may be the race's own result. */
