@@ -40,7 +40,10 @@ import org.jspecify.annotations.Nullable;
 final class StatusService implements StatusSource, NodeDirectory {
   static final Duration SILENCE_THRESHOLD = Duration.ofSeconds(8);
 
-  /** From this size of the roster on, requests that arrive together share one status. */
+  /**
+   * From this size of the roster on, requests that arrive together share one status, and wait for
+   * no commit of its counts.
+   */
   private static final int MIN_SHARED_EMITTER_COUNT = 500;
 
   private static final Duration SHARED_LIFETIME = Duration.ofMillis(500);
@@ -89,10 +92,12 @@ final class StatusService implements StatusSource, NodeDirectory {
 
   @Override
   public ClusterStatus getStatus() throws IOException {
-    return access.callLocked(state -> state.getRoster().listEntries().size())
-            < MIN_SHARED_EMITTER_COUNT
-        ? createStatus()
-        : getSharedStatus();
+    if (access.callWithPriority(state -> state.getRoster().listEntries().size())
+        >= MIN_SHARED_EMITTER_COUNT) {
+      return getSharedStatus();
+    }
+    sources.counts().refreshCounts();
+    return createStatus();
   }
 
   private synchronized ClusterStatus getSharedStatus() throws IOException {
@@ -113,7 +118,6 @@ final class StatusService implements StatusSource, NodeDirectory {
   }
 
   private ClusterStatus createStatus() throws IOException {
-    sources.counts().refreshCounts();
     Map<FindingState, Integer> findingCounts = findingCounter.countFindings();
     Set<String> voterIds = sources.consensus().listVoterIds();
     Snapshot snapshot = access.readLinearizable(this::takeSnapshot);
@@ -156,7 +160,7 @@ final class StatusService implements StatusSource, NodeDirectory {
             snapshot.queue(),
             snapshot.failingFindingIds()));
     alerts.addAll(Alerts.listWindowAlerts(snapshot.windowLag()));
-    return access.callLocked(
+    return access.callWithPriority(
         state ->
             new ClusterStatus(
                 events,

@@ -4,6 +4,7 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Finds out whether this process is slow because of its own load, which would follow the leadership
@@ -18,10 +19,35 @@ final class CpuSaturation {
 
   private static final long LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  private static final long SLEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final int SLEEP_COUNT = 5;
+
+  /** A busy CPU wakes a sleeping thread sooner, and so does a container's quota. */
+  private static final long MIN_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(170);
+
   private long expiryNanos = System.nanoTime();
 
   /** Returns whether this or a recent measurement found saturation. It takes 20 ms of CPU time. */
   boolean measureSaturation() {
+    if (!detectPause() && detectContention()) {
+      expiryNanos = System.nanoTime() + LIFETIME_NANOS;
+    }
+    return expiryNanos - System.nanoTime() > 0;
+  }
+
+  /** After a pause of the whole process its threads compete too, but not because of its load. */
+  private static boolean detectPause() {
+    for (int index = 0; index < SLEEP_COUNT; index++) {
+      long startNanos = System.nanoTime();
+      LockSupport.parkNanos(SLEEP_NANOS);
+      if (System.nanoTime() - startNanos > MIN_PAUSE_NANOS) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean detectContention() {
     ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     long startNanos = System.nanoTime();
     Duration startProcessTime = readProcessTime();
@@ -31,10 +57,7 @@ final class CpuSaturation {
     }
     long waitNanos = System.nanoTime() - startNanos - SPIN_NANOS;
     long otherThreadNanos = readProcessTime().minus(startProcessTime).toNanos() - SPIN_NANOS;
-    if (waitNanos > MIN_WAIT_RATIO * SPIN_NANOS && otherThreadNanos > MIN_CORE_COUNT * waitNanos) {
-      expiryNanos = System.nanoTime() + LIFETIME_NANOS;
-    }
-    return expiryNanos - System.nanoTime() > 0;
+    return waitNanos > MIN_WAIT_RATIO * SPIN_NANOS && otherThreadNanos > MIN_CORE_COUNT * waitNanos;
   }
 
   private static Duration readProcessTime() {
