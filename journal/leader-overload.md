@@ -22,7 +22,7 @@ That is harder than the full case, because the leader's fixed costs do not halve
 | Half size: none | 55 s | Collapses. One candidate is stored, and server-side TLS handshakes are a quarter of the leader's samples |
 | Half size: the design below, with fair locks and fixed intervals | 7 s | No collapse, but 3 of 6 planted conflicts are not leased within 30 s, and one status has no answer |
 | The same, and controllers with only the C1 compiler | 5 s | No gain: 2 of 6 are late. Rejected |
-| The design below | 9 s | Passes. Leases take 6 to 17 s |
+| The design below, two runs | 9; 5 s | Passes. Leases take 4 to 17 s |
 
 The parts of the design were not measured one by one.
 
@@ -47,6 +47,9 @@ Taking a free lock at once, together with the longer heartbeat interval, raised 
 | Recovery costs less than the overload | `TransferPolicy` keeps a leader whose own threads saturate its CPU, and one that took over from a slow leader in the last minute |
 | Retries back off | `CandidateSubmitter` pauses for up to 4 s and then tries one candidate. Reports of reading sites back off to 32 s. Both have jitter |
 | An idle leader is cheap | Heartbeats share 10 read-index rounds per second. Collectors repeat a node report every 2 s and an empty report of sites every 5 s. For 42 of them that is 122 requests per second instead of 219. Only changed assignments are sent, workers read the nodes instead of the status, and replies are encoded once instead of twice |
+
+A heartbeat without a reply was first repeated after 2 and 6 s. With replies that took 12 s, the gap of 4 s then expired three running collectors within a minute.
+It is now repeated every 2 s, which is still less than the normal rate.
 
 `CpuSaturation` first only timed 20 ms of computing. A process that was stopped for 250 ms of every 300 then counted as saturated in 8 of 8 measurements, and would have kept its role.
 It now sleeps first, and a late wake-up means a pause: 0 of 8. With 8 or 30 busy threads on one core it finds 8 of 8, and none when idle.

@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The latest status of each collector and progress of each emitter. Callers hold the state's lock.
@@ -53,6 +54,10 @@ final class CoverageTracker {
   private final Map<Long, Long> clockOffsetsMicros = new HashMap<>();
   private final StoreIdentityTracker storeIdentities = new StoreIdentityTracker();
   private final Instant termStartAt;
+
+  /** The end of the latest second that any collector has decided, even one that has left. */
+  private @Nullable Instant latestDecidedAt;
+
   private Instant lastDepartureAt = Instant.EPOCH;
 
   CoverageTracker(StateAccess access) {
@@ -138,8 +143,11 @@ final class CoverageTracker {
     if (decided.isEmpty()) {
       decidedTimes.computeIfAbsent(incarnation, unused -> getClusterTime());
     } else {
-      decidedTimes.put(
-          incarnation, Instant.ofEpochSecond(decided.get(decided.size() - 1).epochSecond() + 1));
+      Instant decidedAt = Instant.ofEpochSecond(decided.get(decided.size() - 1).epochSecond() + 1);
+      decidedTimes.put(incarnation, decidedAt);
+      if (latestDecidedAt == null || decidedAt.isAfter(latestDecidedAt)) {
+        latestDecidedAt = decidedAt;
+      }
     }
     while (recentSeconds.size() > RECENT_SECOND_COUNT) {
       recentSeconds.pollFirstEntry();
@@ -205,8 +213,9 @@ final class CoverageTracker {
             member ->
                 findStatus(state, member).filter(status -> status.windows().open() > 0).isPresent())
         .map(member -> Duration.between(decidedTimes.getOrDefault(member.incarnation(), now), now))
-        .max(Comparator.naturalOrder())
-        .orElse(Duration.ZERO);
+        .reduce(
+            latestDecidedAt == null ? Duration.ZERO : Duration.between(latestDecidedAt, now),
+            BinaryOperator.maxBy(Comparator.naturalOrder()));
   }
 
   /** Forgets the collectors and emitters that {@code state} no longer lists. */

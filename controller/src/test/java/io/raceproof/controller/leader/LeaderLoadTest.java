@@ -160,6 +160,15 @@ class LeaderLoadTest {
   }
 
   @Test
+  void alertOnWindowsOutlastsTheCollectorsThatReportedThem() throws IOException {
+    sendHeartbeat(FIRST, null, List.of(), createStatus(leader.now.getEpochSecond()));
+    leader.advanceSeconds(30);
+    sendHeartbeat(SECOND, null, List.of(), null);
+
+    assertThat(leader.getStatus().alerts()).anyMatch(alert -> alert.contains("undecided"));
+  }
+
+  @Test
   void collectorThatSendsHeartbeatsIsUpWithoutANewReport() throws IOException {
     reportNode(FIRST);
     for (int second = 0; second < 10; second++) {

@@ -71,8 +71,9 @@ final class LeaderCall {
 
   /**
    * Also asks the other controllers while one is silent, and accepts the first response within the
-   * request's timeout. A silent controller is asked again with backoff, because its connection may
-   * be lost. The request must be idempotent.
+   * request's timeout. A silent controller is asked again every 2 s, which is less than the normal
+   * rate: its replies or its connection may be lost, and it must not declare the sender dead. The
+   * request must be idempotent.
    */
   byte[] callHedged() throws IOException {
     long startNanos = System.nanoTime();
@@ -86,8 +87,7 @@ final class LeaderCall {
         Optional<String> url = findUntriedUrl().or(() -> findDueUrl(nowNanos));
         if (url.isPresent() && nowNanos - nextHedgeNanos >= 0) {
           int count = attemptsByUrl.getOrDefault(url.get(), new Attempts(0, 0)).count();
-          attemptsByUrl.put(
-              url.get(), new Attempts(count + 1, nowNanos + (HEDGE_DELAY_NANOS << count)));
+          attemptsByUrl.put(url.get(), new Attempts(count + 1, nowNanos + HEDGE_DELAY_NANOS));
           nextHedgeNanos = count == 0 ? nowNanos + HEDGE_DELAY_NANOS : nowNanos;
           startExchange(url.get());
         }
