@@ -49,7 +49,7 @@ Taking a free lock at once, together with the longer heartbeat interval, raised 
 | An idle leader is cheap | Heartbeats share 10 read-index rounds per second. Collectors repeat a node report every 2 s and an empty report of sites every 5 s. For 42 of them that is 122 requests per second instead of 219. Only changed assignments are sent, workers read the nodes instead of the status, and replies are encoded once instead of twice |
 
 A heartbeat without a reply was first repeated after 2 and 6 s. With replies that took 12 s, the gap of 4 s then expired three running collectors within a minute.
-It is now repeated every 2 s, which is still less than the normal rate.
+It is now repeated every 2 s, which is still less than the normal rate. The repetitions set the leader's cluster time back by 4 s, until it ignored a status that it already has.
 
 `CpuSaturation` first only timed 20 ms of computing. A process that was stopped for 250 ms of every 300 then counted as saturated in 8 of 8 measurements, and would have kept its role.
 It now sleeps first, and a late wake-up means a pause: 0 of 8. With 8 or 30 busy threads on one core it finds 8 of 8, and none when idle.

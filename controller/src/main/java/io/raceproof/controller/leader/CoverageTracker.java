@@ -125,6 +125,10 @@ final class CoverageTracker {
   }
 
   void recordStatus(long incarnation, CollectorStatus status, Instant receivedAt) {
+    if (status.clockMicros() != 0 && status.equals(statuses.get(incarnation))) {
+      // A repeated heartbeat would pass its old times off as current.
+      return;
+    }
     processedTimes.put(incarnation, receivedAt.minusMillis(status.ingestion().getSealLagMillis()));
     statuses.put(incarnation, status);
     storeIdentities.addUsages(status.storeUsages(), access.getTime());

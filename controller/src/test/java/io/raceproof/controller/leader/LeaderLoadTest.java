@@ -160,6 +160,30 @@ class LeaderLoadTest {
   }
 
   @Test
+  void repeatedHeartbeatDoesNotSetTheClusterTimeBack() throws IOException {
+    CollectorStatus base = createStatus(leader.now.getEpochSecond());
+    CollectorStatus status =
+        new CollectorStatus(
+            base.ingestion(),
+            base.windows(),
+            List.of(),
+            Map.of(),
+            List.of(),
+            List.of(),
+            false,
+            EpochMicros.of(leader.now),
+            List.of(),
+            null,
+            List.of());
+    for (int attempt = 0; attempt < 15; attempt++) {
+      sendHeartbeat(FIRST, null, List.of(), status);
+      leader.advanceSeconds(2);
+    }
+
+    assertThat(leader.getStatus().alerts()).anyMatch(alert -> alert.contains("last 29 s"));
+  }
+
+  @Test
   void alertOnWindowsOutlastsTheCollectorsThatReportedThem() throws IOException {
     sendHeartbeat(FIRST, null, List.of(), createStatus(leader.now.getEpochSecond()));
     leader.advanceSeconds(30);
