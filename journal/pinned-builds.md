@@ -16,4 +16,6 @@ None but the last was built.
 | Pin every process of a service that ran another build | A race between the canary and the stable image stays open after the canary's promotion |
 | Pin each recorded build that was not current at the proof (chosen) | A report is still `fixed` while instances of its then current build run. Their next race reopens and pins it |
 
+An entry without a tag takes the canary as current, until every earlier instance of the stable image has been replaced. So there, any build is pinned while several are live.
+
 A spurious rerun is now harmless, because it repeats the proof's own builds. The fingerprint's "another image is live" stays for reports that earlier releases stored without pins.

@@ -18,6 +18,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
@@ -97,6 +98,9 @@ public final class CatalogImages implements ImageStore {
   public Optional<String> findCurrentDigest(String service, ImageName catalogName)
       throws IOException {
     ImageName current = requireCurrentName(service, catalogName);
+    if (catalogName.qualifier().isEmpty() && Set.copyOf(listLiveQualifiers(service)).size() > 1) {
+      return Optional.empty();
+    }
     if (listDigests(current).isEmpty()) {
       refreshTag(current);
     }

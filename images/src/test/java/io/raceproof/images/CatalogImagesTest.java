@@ -98,8 +98,10 @@ class CatalogImagesTest extends ImageFixture {
     prefetcher.setLiveBuilds(Map.of("stock", List.of("a@" + first, "b@" + second)));
     Optional<Long> duringRollout = getFingerprint();
     assertThat(findDigest("")).contains(second);
+    assertThat(images.findCurrentDigest("stock", catalogName)).isEmpty();
 
     prefetcher.setLiveBuilds(Map.of("stock", List.of("b@" + second)));
+    assertThat(images.findCurrentDigest("stock", catalogName)).contains(second);
 
     assertThat(getFingerprint()).isNotEqualTo(duringRollout);
     assertThat(getFingerprint(new Origin(1, "stock", "pod", "a@" + first)))

@@ -26,7 +26,8 @@ public interface ImageStore {
 
   /**
    * Returns the digest of the current image of {@code service}. Looks its tag up if that is
-   * unknown.
+   * unknown. Returns empty if {@code catalogName} has no tag and several images are live, because a
+   * restart may then make another one current.
    */
   Optional<String> findCurrentDigest(String service, ImageName catalogName) throws IOException;
 
