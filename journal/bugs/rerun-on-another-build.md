@@ -12,8 +12,8 @@
 | A moved canary tag was never looked up again | Only current tags were followed | Live tags are followed too |
 | `replay --recorded` exited with 0 on another jar | A rerun skips the check of class digests | A harmless rerun that asked for a missing build is `inconclusive` |
 | A report stayed `fixed` when the service that its fix calls regressed | Only the first proof's services were watched | The worker names the services that the rerun started |
-| An unchanged publisher passed its own bundle | Equal keys were taken for one partition, although production's partitioner had separated them | Deliveries with equal recorded keys keep their partitions |
+| An unchanged publisher passed its own bundle | Equal keys were taken for one partition, although production's partitioner had separated them | Records that were sent with one key and no partition keep their partitions. Testing the keys alone rejected the fix that drops explicit partitions, which `KafkaReplayIT` showed |
 
 - **Cost:** State format 5 stores the pinned builds and one build for each of up to 10,000 services. A deployment of a stubbed service of the requests now causes a rerun.
-  A report that an old instance reopens stays open until that build ends. A fix that assigns explicit partitions to records that had one key is not recognized.
+  A report that an old instance reopens stays open until that build ends. A fix that only removes a custom partitioner is not recognized.
 - **Tests:** `RerunBuildsTest`, `CatalogImagesTest`, `BuildSelectorTest`, `KafkaDriverTest`, `RerunIT`.

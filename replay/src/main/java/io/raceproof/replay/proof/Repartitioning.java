@@ -46,6 +46,11 @@ record Repartitioning(Testbed testbed, StoreSet stores, Declarations declaration
     }
     return StoreDrivers.findDriver(roots.get(0).operation().protocol())
         .map(BrokerDriver.class::cast)
+        // Such records were separated by a partitioner, which the sandbox does not run.
+        .filter(
+            driver ->
+                !driver.requestsSameQueue(
+                    publishes.get(0).operation(), publishes.get(1).operation()))
         .flatMap(driver -> driver.moveBehind(roots.get(1).operation(), roots.get(0).operation()))
         .filter(moved -> sharesQueueNow(planner.planTracesOf(publishes), publishes))
         .map(

@@ -35,6 +35,11 @@ public interface BrokerDriver extends ServerDriver {
     return Optional.empty();
   }
 
+  /** Whether the sends' own arguments select one partition, wherever their records then went. */
+  default boolean requestsSameQueue(Operation firstPublish, Operation secondPublish) {
+    return false;
+  }
+
   /** Whether the consumer of both deliveries takes {@code first} whenever both messages wait. */
   default boolean hasPriority(Event first, Event second) {
     return false;

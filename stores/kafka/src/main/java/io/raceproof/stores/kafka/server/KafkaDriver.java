@@ -4,6 +4,7 @@ import io.raceproof.payload.DisplayText;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.MessageLink;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.stores.api.BrokerDriver;
@@ -76,6 +77,14 @@ public final class KafkaDriver implements BrokerDriver {
     return KafkaOperation.fromOperation(publish.operation()).type() == KafkaOperation.Type.SEEK;
   }
 
+  /** A publish's operation has only the partition that its sender chose, if any. */
+  @Override
+  public boolean requestsSameQueue(Operation firstPublish, Operation secondPublish) {
+    return MessageLink.shareOrderingKey(
+        KafkaOperation.fromOperation(firstPublish).listLinks(),
+        KafkaOperation.fromOperation(secondPublish).listLinks());
+  }
+
   @Override
   public Optional<Operation> moveBehind(Operation delivery, Operation earlier) {
     List<KafkaRecord> records = KafkaOperation.fromOperation(delivery).records();
@@ -83,11 +92,7 @@ public final class KafkaDriver implements BrokerDriver {
     if (records.size() != 1 || previous.records().size() != 1) {
       return Optional.empty();
     }
-    Bytes key = records.get(0).key();
-    if (key != null && key.equals(previous.records().get(0).key())) {
-      // Production's partitioner has separated equal keys, and the sandbox runs no partitioner.
-      return Optional.empty();
-    }
+
     KafkaRecord.Position position = previous.records().get(0).position();
     KafkaRecord moved =
         records

@@ -13,19 +13,22 @@ import org.junit.jupiter.api.Test;
 
 class KafkaDriverTest {
   @Test
-  void keepsADeliveryOnItsPartitionIfProductionSeparatedEqualKeys() {
+  void sendsRequestOneQueueOnlyByEqualKeysWithoutOtherPartitions() {
     KafkaDriver driver = new KafkaDriver();
     Bytes key = Bytes.ofUtf8("wallet-7");
+    Operation keyed = createPublish(KafkaRecord.UNASSIGNED, key);
+    Operation keyless = createPublish(KafkaRecord.UNASSIGNED, null);
 
-    assertThat(driver.moveBehind(createDelivery(1, key), createDelivery(0, key))).isEmpty();
-    assertThat(driver.moveBehind(createDelivery(1, null), createDelivery(0, null))).isPresent();
+    assertThat(driver.requestsSameQueue(keyed, keyed)).isTrue();
+    assertThat(driver.requestsSameQueue(keyless, keyless)).isFalse();
+    assertThat(driver.requestsSameQueue(createPublish(0, key), createPublish(1, key))).isFalse();
   }
 
-  private static Operation createDelivery(int partition, Bytes key) {
+  private static Operation createPublish(int partition, Bytes key) {
     KafkaRecord record =
         new KafkaRecord(
             "deposits", new KafkaRecord.Position(partition, 0, 0), key, Bytes.EMPTY, List.of());
-    return new KafkaOperation(KafkaOperation.Type.DELIVERY, ConsumerIdentity.NONE, List.of(record))
+    return new KafkaOperation(KafkaOperation.Type.SEND, ConsumerIdentity.NONE, List.of(record))
         .toOperation(Completion.REPLIED);
   }
 }
