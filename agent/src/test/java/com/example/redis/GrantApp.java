@@ -27,6 +27,8 @@ import redis.clients.jedis.JedisPooled;
 public final class GrantApp {
   public static final String TOKEN = "Zq8LmT4vXw9RkP2bHk3Jd8sL";
 
+  public static final String PIN = "7391";
+
   private GrantApp() {}
 
   public static void main(String[] arguments) throws IOException {
@@ -47,6 +49,7 @@ public final class GrantApp {
         switch (form) {
           case "url", "escapes" -> TOKEN + "+/Q=";
           case "long" -> TOKEN.repeat(60);
+          case "pin" -> PIN;
           case "callee" -> fetchToken(exchange.getLocalAddress().getPort());
           default -> TOKEN;
         };
@@ -56,6 +59,7 @@ public final class GrantApp {
         exchange,
         switch (form) {
           case "callee", "request", "overwritten" -> "ok";
+          case "pin" -> "{\"pin\":\"" + token + "\"}";
           case "large" -> formatGrant("a b ".repeat(300_000), token);
           case "aborted" -> formatGrant("a b ".repeat(5000), token).substring(0, 8192);
           default -> formatGrant("", token);
@@ -70,12 +74,13 @@ public final class GrantApp {
       case "gzip" -> compressText(document);
       case "url" -> ("https://shop.example/c?t=" + URLEncoder.encode(token, UTF_8)).getBytes(UTF_8);
       case "escapes" -> document.replace("/", "\\/").getBytes(UTF_8);
+      case "pin" -> token.getBytes(UTF_8);
       case "overwritten" -> "revoked".getBytes(UTF_8);
       default -> document.getBytes(UTF_8);
     };
   }
 
-  private static byte[] compressText(String text) throws IOException {
+  public static byte[] compressText(String text) throws IOException {
     ByteArrayOutputStream buffer = new ByteArrayOutputStream();
     try (OutputStream output = new GZIPOutputStream(buffer)) {
       output.write(text.getBytes(UTF_8));

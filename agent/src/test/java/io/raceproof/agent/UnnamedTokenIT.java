@@ -15,6 +15,7 @@ import io.raceproof.stores.redis.model.RedisRequest;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -77,6 +78,29 @@ class UnnamedTokenIT {
             .formatted("a b ".repeat(300_000), GrantApp.TOKEN);
 
     assertThat(waitForCommands(app.post("/grant/request", body))).allMatch(Event::isOutline);
+  }
+
+  @Test
+  void pinThatOnlyTheResponseNamesIsReplacedInTheCommandAndItsAccess() throws Exception {
+    Event write = waitForCommands(app.post("/grant/pin", "")).get(0);
+
+    assertThat(write.operation().request().toUtf8())
+        .contains("grant:pin")
+        .doesNotContain(GrantApp.PIN);
+    assertThat(write.accesses())
+        .isNotEmpty()
+        .noneMatch(access -> access.after().number() == Long.parseLong(GrantApp.PIN));
+  }
+
+  @Test
+  void valueThatCannotBeDecompressedWithholdsTheCommandThatMayHoldAToken() throws Exception {
+    String bomb =
+        Base64.getEncoder()
+            .encodeToString(GrantApp.compressText("a".repeat(5 << 20) + GrantApp.TOKEN));
+
+    assertThat(waitForCommands(app.post("/grant/request", "{\"file\":\"" + bomb + "\"}")))
+        .map(Event::isOutline)
+        .containsExactly(true, false);
   }
 
   @Test

@@ -109,7 +109,7 @@ class DocumentRedaction implements DocumentVisitor, Envelopes.ContentRewriter {
               : Envelopes.rewriteFramed(text, start, end, this::redactLabeled);
       return framed != null ? framed : redactLines(sensitivity, text, start, end);
     } else if (!budget.enterDocument(format, end - start)) {
-      return new byte[0];
+      return omitContent();
     }
     Container outer = container;
     boolean outerMalformed = malformed;
@@ -120,8 +120,7 @@ class DocumentRedaction implements DocumentVisitor, Envelopes.ContentRewriter {
     if (malformed
         && (format.isCompressed()
             || (format == Format.JAVA_SERIALIZATION && hasSensitiveWord(text, start, end)))) {
-      // What cannot be inspected is not recorded.
-      redacted = new byte[0];
+      redacted = omitContent();
     } else if ((malformed || (format == Format.PROTOBUF && redacted == null))
         && sensitivity.coversValue(text, start, end)) {
       redacted = redactScalar(sensitivity, text, start, end);
@@ -129,6 +128,12 @@ class DocumentRedaction implements DocumentVisitor, Envelopes.ContentRewriter {
     malformed = outerMalformed;
     budget.exitDocument();
     return redacted;
+  }
+
+  /** What cannot be inspected is not recorded, and may name the entry's other values. */
+  private byte[] omitContent() {
+    credentials.markUnread(UnreadContent.PART);
+    return new byte[0];
   }
 
   /** A serialization stream lists its field names apart from the values. */
@@ -170,7 +175,7 @@ class DocumentRedaction implements DocumentVisitor, Envelopes.ContentRewriter {
 
   private byte @Nullable [] redactTable(CsvFormat table, byte[] text, int start, int end) {
     if (!budget.enterDocument(Format.FORM, end - start)) {
-      return new byte[0];
+      return omitContent();
     }
     Edits edits = new Edits(text, start, end);
     // The first line may be data too.

@@ -256,6 +256,10 @@ public final class EntryCredentials {
     return secrets.credentials;
   }
 
+  public int countCredentials() {
+    return secrets.credentials.size();
+  }
+
   public int estimateBytes() {
     return secrets.totalBytes;
   }

@@ -48,6 +48,8 @@ public final class EventScrubber {
   /** The hexadecimal digits of the UUIDs that earlier events show anyway. */
   private final Set<String> recordedUuids = new HashSet<>();
 
+  private ShortCodes lateCodes = new ShortCodes(List.of());
+
   public EventScrubber(EntryCredentials credentials) {
     this.credentials = credentials;
   }
@@ -56,14 +58,20 @@ public final class EventScrubber {
     return scrubEvent(event, event.operation());
   }
 
-  /** As {@link #scrubEvent(Event)}, and also inside the encodings of the event's {@code values}. */
-  public Event scrubEncodedValues(Event event, OperationValues values) {
+  /**
+   * As {@link #scrubEvent(Event)}, and also inside the encodings of the event's {@code values}.
+   *
+   * @param knownCount how many of the credentials were known before the entry's first event
+   */
+  public Event scrubEncodedValues(Event event, OperationValues values, int knownCount) {
+    List<Credential> all = credentials.getCredentials();
+    lateCodes = new ShortCodes(all.subList(knownCount, all.size()));
     return scrubEvent(event, values.rewriteValues(event, this::scrubValue, this::scrubValue));
   }
 
   /** An operation may itself encode a value, as SQL does with binary data and line breaks. */
   private byte[] scrubValue(byte[] value) {
-    byte[] scrubbed = scrubNestedTexts(value);
+    byte[] scrubbed = lateCodes.replaceInValue(scrubNestedTexts(value));
     return value.length < Sensitivity.MIN_TOKEN_LENGTH
         ? scrubbed
         : credentials.replaceOccurrences(scrubbed);
@@ -138,8 +146,12 @@ public final class EventScrubber {
 
   private Access scrubAccess(Access access, boolean contentChanged) {
     Resource resource = access.resource();
+    String key = scrubText(resource.key());
     return new Access(
-        new Resource(resource.store(), scrubText(resource.key()), scrubText(resource.field())),
+        new Resource(
+            resource.store(),
+            contentChanged ? lateCodes.replaceInKey(key) : key,
+            scrubText(resource.field())),
         access.type(),
         contentChanged ? scrubSummary(access.before()) : access.before(),
         contentChanged ? scrubSummary(access.after()) : access.after(),
@@ -152,7 +164,11 @@ public final class EventScrubber {
    */
   private ValueSummary scrubSummary(ValueSummary value) {
     String number = Long.toString(value.number());
-    return value.digest() == 0 && scrubText(number).equals(number) ? value : ValueSummary.UNKNOWN;
+    return value.digest() == 0
+            && scrubText(number).equals(number)
+            && !lateCodes.containsCode(number)
+        ? value
+        : ValueSummary.UNKNOWN;
   }
 
   /** Replaces or omits the random values from which a credential could be computed. */

@@ -63,6 +63,8 @@ final class EntryScope implements EventHold {
   /** The measure of the secrets that the request itself names, before any event was built. */
   private volatile int initialSecretMeasure;
 
+  private volatile int initialCredentialCount;
+
   /** Creates the scope of a trace's root entry. */
   EntryScope(long traceId, Site site, Supplier<Redactor> redactorFactory) {
     this.redactorFactory = redactorFactory;
@@ -99,6 +101,7 @@ final class EntryScope implements EventHold {
     if (created == null) {
       created = Objects.requireNonNull(redactorFactory).get();
       initialSecretMeasure = created.getCredentials().measureNamedSecrets();
+      initialCredentialCount = created.getCredentials().countCredentials();
       redactor = created;
       redactorFactory = null; // It may reference the request's bodies.
     }
@@ -203,7 +206,7 @@ final class EntryScope implements EventHold {
     }
     return credentials.measureNamedSecrets() == initialSecretMeasure
         ? scrubber.scrubEvent(event)
-        : scrubber.scrubEncodedValues(event, RecordedValues::rewriteValues);
+        : scrubber.scrubEncodedValues(event, RecordedValues::rewriteValues, initialCredentialCount);
   }
 
   Site getSite() {

@@ -3,6 +3,7 @@ package io.raceproof.agent.context;
 import io.raceproof.emitter.EventBuffer;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.redaction.Redactor;
+import io.raceproof.redaction.UnreadContent;
 import java.nio.ByteBuffer;
 
 /** Copies the bodies of brokers' messages. */
@@ -24,7 +25,11 @@ public final class MessageBodies {
 
   /** {@code copy} is a result of {@link #copyBody}. */
   public static Bytes redactBody(Bytes copy, Redactor redactor) {
-    return isOversized(copy.length()) ? copy : Bytes.wrap(redactor.redactValue(copy.unwrap()));
+    if (isOversized(copy.length())) {
+      redactor.getCredentials().markUnread(UnreadContent.REQUEST);
+      return copy;
+    }
+    return Bytes.wrap(redactor.redactValue(copy.unwrap()));
   }
 
   private static boolean isOversized(int length) {
