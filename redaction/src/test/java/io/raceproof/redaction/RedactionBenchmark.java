@@ -6,6 +6,7 @@ import io.raceproof.redaction.EntryCredentials.Source;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
@@ -48,12 +49,36 @@ public final class RedactionBenchmark {
         "with a URL in each item",
         () -> createJson("", ITEM + ",\"image\":\"https://cdn.example.com/p/%s.jpg\""));
     measureBodies("random bytes", RedactionBenchmark::createRandomBytes);
+    measureLaterPasses();
     List<String> cookies =
         Stream.generate(RedactionBenchmark::createCookie).limit(20 * INPUT_COUNT).toList();
     printMedianTime(
         "two cookies",
         cookies.size(),
         index -> REDACTOR.redactHeader("cookie", cookies.get(index)));
+  }
+
+  /**
+   * Measures the passes over a stored value that follow a token in the response, or a pre-image.
+   */
+  private static void measureLaterPasses() {
+    List<byte[]> values =
+        Stream.generate(() -> createJson("", ITEM + DETAILS)).limit(INPUT_COUNT).toList();
+    Redactor redactor = REDACTOR.createForRequest("POST", "/");
+    redactor.redactField("access_token", createUuid().toString().getBytes(UTF_8));
+    EntryCredentials credentials = redactor.getCredentials();
+    printMedianTime(
+        "late token, in bytes",
+        INPUT_COUNT,
+        index -> credentials.replaceOccurrences(values.get(index)));
+    printMedianTime(
+        "late token, in encodings",
+        INPUT_COUNT,
+        index -> NestedTexts.rewriteTexts(values.get(index), credentials::replaceOccurrences));
+    printMedianTime(
+        "random words of a pre-image",
+        INPUT_COUNT,
+        index -> RandomWords.collectWords(values.get(index), new HashSet<>()));
   }
 
   private static byte[] createJson(String secrets, String item) {
