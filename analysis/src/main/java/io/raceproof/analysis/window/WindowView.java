@@ -2,6 +2,7 @@ package io.raceproof.analysis.window;
 
 import io.raceproof.protocol.cluster.WindowDefect;
 import io.raceproof.protocol.witness.MissingEvidence;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -51,6 +52,50 @@ public record WindowView(Coverage coverage, long expiredBeforeMicros) {
             .sorted(MissingEvidence.DISPLAY_ORDER)
             .limit(MAX_EVIDENCE_COUNT)
             .toList());
+  }
+
+  /**
+   * Returns this view with the windows from {@code fromMicros} to before {@code untilMicros} past
+   * their deadline too, although older ones are not.
+   */
+  public WindowView expireWindows(long fromMicros, long untilMicros) {
+    long firstMicros = Windows.getEnd(fromMicros) + 1;
+    long lastMicros = Windows.getStart(untilMicros) - 1;
+    if (untilMicros <= expiredBeforeMicros || lastMicros < firstMicros) {
+      return this;
+    }
+    List<WindowDefect> defects = new ArrayList<>();
+    for (WindowDefect defect : coverage.defects()) {
+      if (defect.permanent() || !defect.overlapsRange(firstMicros, lastMicros)) {
+        defects.add(defect);
+      } else {
+        addPart(defects, defect, Long.MIN_VALUE, firstMicros - 1, /* permanent= */ false);
+        addPart(defects, defect, firstMicros, lastMicros, /* permanent= */ true);
+        addPart(defects, defect, lastMicros + 1, Long.MAX_VALUE, /* permanent= */ false);
+      }
+    }
+    return new WindowView(
+        new Coverage(coverage.fromMicros(), coverage.throughMicros(), defects),
+        expiredBeforeMicros);
+  }
+
+  private static void addPart(
+      List<WindowDefect> parts,
+      WindowDefect defect,
+      long fromMicros,
+      long throughMicros,
+      boolean permanent) {
+    if (defect.overlapsRange(fromMicros, throughMicros)) {
+      parts.add(
+          new WindowDefect(
+              defect.evidence(),
+              Math.max(fromMicros, defect.startMicros()),
+              Math.min(throughMicros, defect.endMicros()),
+              defect.scope(),
+              defect.ids(),
+              permanent,
+              defect.otherEmitterIds()));
+    }
   }
 
   /** Returns this view with only the defects that {@code isRelevant} accepts. */

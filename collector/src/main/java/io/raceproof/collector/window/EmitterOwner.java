@@ -43,6 +43,7 @@ public final class EmitterOwner {
 
   private final Set<Member> waitingPeers = new LinkedHashSet<>();
   private SealAggregator seals;
+  private long epochStartMicros;
   private @Nullable CachedReply cached;
   private boolean computingReply;
   private WindowView statusView = WindowView.NONE;
@@ -61,6 +62,7 @@ public final class EmitterOwner {
     requestedMicros.clear();
     waitingPeers.clear();
     cached = null;
+    epochStartMicros = scheduler.getWallMicros();
     seals = new SealAggregator(deadlineMicros);
   }
 
@@ -155,7 +157,12 @@ public final class EmitterOwner {
     Supplier<Coverage> coverage = seals.snapshotCoverage(fromMicros, getProcessedMicros());
     // No receipt from before this receive time is outstanding.
     long deliveredMicros = Math.min(getProcessedMicros(), peers.getReplayedMicros());
-    return () -> new WindowView(coverage.get(), deliveredMicros - deadlineMicros);
+    // The replay has no batch of a window that began in this epoch.
+    long fromEpochMicros = epochStartMicros;
+    long expiredMicros = getProcessedMicros() - deadlineMicros;
+    return () ->
+        new WindowView(coverage.get(), deliveredMicros - deadlineMicros)
+            .expireWindows(fromEpochMicros, expiredMicros);
   }
 
   private long getProcessedMicros() {

@@ -64,6 +64,28 @@ class MembershipChangeTest {
   }
 
   @Test
+  void newWindowWithASilentEmitterIsDecidedDuringASlowReplay() {
+    cluster.queue.runFor(10 * SECOND);
+    cluster.collectors.forEach(collector -> collector.replayDelayMicros = 40 * SECOND);
+    cluster.collectors.get(0).losePower();
+    cluster.queue.runFor(6 * SECOND);
+    cluster.collectors.forEach(collector -> collector.replayDelayMicros = 0);
+    SimulatedEmitter silent = cluster.emitters.get(0);
+    simulation.workload.excludedEmitter = silent;
+    silent.setDisconnected(true);
+    cluster.queue.runFor(SECOND);
+
+    simulation.workload.startRace();
+    cluster.queue.runFor(SimulatedCluster.SETTINGS.getWindowDeadlineMicros() + 5 * SECOND);
+
+    assertThat(cluster.history.candidates)
+        .isNotEmpty()
+        .noneMatch(candidate -> candidate.missingEvidence().isEmpty());
+    silent.setDisconnected(false);
+    cluster.queue.runFor(20 * SECOND);
+  }
+
+  @Test
   void completesOldRacesWhoseBatchesRejoinAfterTheOthers() {
     Runnable endOutage =
         new FaultInjector(cluster).startFault(FaultInjector.Fault.CONTROLLER_OUTAGE);
