@@ -7,7 +7,6 @@ import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Position;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +25,11 @@ final class ConflictFinder {
 
   private static final int PARTICIPANT_CACHE_SIZE = 256;
 
+  interface Listener {
+    /** Returns whether the conflict's class only samples one of its sides. */
+    boolean onConflict(Conflict conflict);
+  }
+
   private final AccessLog log;
   private final ContentionFilter filter;
   private final ListHeads keyHeads;
@@ -33,7 +37,7 @@ final class ConflictFinder {
   private final ParticipantCursor partners;
   private final long horizonMicros;
   private final boolean orderedPass;
-  private final Consumer<Conflict> consumer;
+  private final Listener listener;
   private final BiConsumer<Conflict, PruningLimit> limitConsumer;
 
   /** On a hot key, one access is the partner of several that follow it closely. */
@@ -57,7 +61,7 @@ final class ConflictFinder {
       AccessLog log,
       long horizonMicros,
       boolean orderedPass,
-      Consumer<Conflict> consumer,
+      Listener listener,
       BiConsumer<Conflict, PruningLimit> limitConsumer) {
     this.log = log;
     this.filter = new ContentionFilter(log, horizonMicros);
@@ -67,7 +71,7 @@ final class ConflictFinder {
     this.partners = new ParticipantCursor(log);
     this.horizonMicros = horizonMicros;
     this.orderedPass = orderedPass;
-    this.consumer = consumer;
+    this.listener = listener;
     this.limitConsumer = limitConsumer;
   }
 
@@ -282,8 +286,7 @@ final class ConflictFinder {
       return false;
     }
     if (admitted) {
-      pairBudget.takePair(rare);
-      consumer.accept(conflict);
+      pairBudget.takePair(rare, listener.onConflict(conflict));
     } else {
       limitConsumer.accept(conflict, PruningLimit.PAIR_COUNT);
     }
@@ -337,7 +340,7 @@ final class ConflictFinder {
   private void reportConflict(Participant current, long otherIndex, Conflict.Relation relation) {
     Conflict conflict = findConflict(current, otherIndex, relation);
     if (conflict != null) {
-      consumer.accept(conflict);
+      listener.onConflict(conflict);
     }
   }
 

@@ -7,6 +7,9 @@ package io.raceproof.analysis.shard;
 final class PairBudget {
   static final int PAIR_COUNT_PER_SCAN = 16;
 
+  /** A conflict whose class samples its partner adds little, so it counts as this many pairs. */
+  private static final int SAMPLED_PAIR_COST = 8;
+
   private static final int MAX_SAVED_COUNT = 1 << 16;
 
   private int commonCount = MAX_SAVED_COUNT;
@@ -26,11 +29,11 @@ final class PairBudget {
     return commonCount > 0 || (rare && rareCount > 0);
   }
 
-  void takePair(boolean rare) {
+  void takePair(boolean rare, boolean sampled) {
     if (rare && rareCount > 0) {
       rareCount--;
     } else {
-      commonCount--;
+      commonCount -= sampled ? SAMPLED_PAIR_COST : 1;
     }
   }
 }

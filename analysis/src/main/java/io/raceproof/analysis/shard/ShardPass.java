@@ -382,7 +382,7 @@ final class ShardPass {
         });
   }
 
-  private void classifyConflict(Conflict conflict) {
+  private boolean classifyConflict(Conflict conflict) {
     Anomaly anomaly = Anomalies.findAnomaly(conflict);
     boolean concurrent =
         conflict.relation() == Conflict.Relation.OVERLAPPING
@@ -395,12 +395,14 @@ final class ShardPass {
             .recordTransition(conflict)) {
       anomaly = Anomaly.REVERSED_WRITES;
     }
-    if (anomaly != Anomaly.NONE || conflict.relation() != Conflict.Relation.SEQUENTIAL) {
-      ValueKind kind =
-          isOvertakenInsert(conflict) ? ValueKind.OVERTAKEN_INSERT : ValueKind.of(conflict);
-      selector.addConflict(conflict, anomaly, kind, countOccurrence(conflict));
-      boundaries.addConflict(conflict, anomaly);
+    if (anomaly == Anomaly.NONE && conflict.relation() == Conflict.Relation.SEQUENTIAL) {
+      return false;
     }
+    ValueKind kind =
+        isOvertakenInsert(conflict) ? ValueKind.OVERTAKEN_INSERT : ValueKind.of(conflict);
+    boolean sampled = selector.addConflict(conflict, anomaly, kind, countOccurrence(conflict));
+    boundaries.addConflict(conflict, anomaly);
+    return sampled;
   }
 
   /** Whether the last write that the read saw ended after the insert's request had started. */

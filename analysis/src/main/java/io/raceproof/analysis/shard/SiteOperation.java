@@ -19,6 +19,9 @@ final class SiteOperation {
 
   private static final int MAX_RARE_PAIRING_COUNT = 8;
 
+  /** After a period with more, only two accesses of the next one count as rare. */
+  private static final int BUSY_PAIRING_COUNT = 64;
+
   // In steps through the log.
   private static final int VALUE_CHECK_QUOTA = 256;
   private static final int MIN_VALUE_CHECK_COST = 16;
@@ -99,7 +102,8 @@ final class SiteOperation {
     int period =
         (int) ((endMicros + (hash >>> (Long.SIZE - PAIRING_PERIOD_SHIFT))) >> PAIRING_PERIOD_SHIFT);
     if (period > pairingPeriod) {
-      pairingCount = 0;
+      boolean busy = period == pairingPeriod + 1 && pairingCount > BUSY_PAIRING_COUNT;
+      pairingCount = busy ? MAX_RARE_PAIRING_COUNT - 2 : 0;
       pairingPeriod = period;
     }
     pairingCount++;

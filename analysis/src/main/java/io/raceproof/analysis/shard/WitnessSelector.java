@@ -71,13 +71,14 @@ final class WitnessSelector {
     this.publisher = publisher;
   }
 
-  void addConflict(Conflict conflict, Anomaly anomaly, ValueKind kind, int occurrenceCount) {
+  /** Returns whether the conflict's class only samples one or both of its sides. */
+  boolean addConflict(Conflict conflict, Anomaly anomaly, ValueKind kind, int occurrenceCount) {
     ConflictClassifier.ConflictClass found = classifier.addConflict(conflict, kind);
     Signature signature = found.signature();
     if (found.limit() == PruningLimit.WRITER_COUNT) {
       addToClass(new ClassKey(signature, found.classId(), Anomaly.NONE), conflict, occurrenceCount);
       markIncomplete(signature, conflict, PruningLimit.WRITER_COUNT);
-      return;
+      return true;
     }
     if (found.limit() != null) {
       addPrunedConflict(conflict, found.limit());
@@ -87,12 +88,13 @@ final class WitnessSelector {
         classes.containsKey(key) ? null : quotas.findLimit(createCharge(key, conflict));
     if (limit == null) {
       addToClass(key, conflict, occurrenceCount).kind = kind;
-      return;
+      return found.limit() != null;
     }
     Signature merged =
         limit == PruningLimit.CLASS_COUNT ? signature : Signature.of(signature.patternId(), 0, 0);
     markIncomplete(merged, conflict, limit);
     addToClass(new ClassKey(merged, kind.name().hashCode(), anomaly), conflict, occurrenceCount);
+    return true;
   }
 
   /** Records that {@code limit} cut off {@code conflict}, and possibly others on its key. */

@@ -2,12 +2,12 @@ package io.raceproof.analysis.shard;
 
 import io.raceproof.protocol.batch.AccessRecord;
 import io.raceproof.protocol.event.AccessType;
-import io.raceproof.protocol.event.Position;
 import io.raceproof.protocol.event.ValueSummary;
 import io.raceproof.protocol.witness.MissingEvidence;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +23,6 @@ final class WriteHistory {
   private final Conflict conflict;
   private final List<AccessRecord> writes = new ArrayList<>();
   private final List<AccessRecord> observations = new ArrayList<>();
-  private boolean truncated;
 
   WriteHistory(AccessLog log, Conflict conflict) {
     this.log = log;
@@ -43,15 +42,31 @@ final class WriteHistory {
    */
   private void loadWrites(long fromMicros, LongPredicate filter) {
     writes.clear();
-    truncated = false;
-    Participant writer = conflict.later().isWrite() ? conflict.later() : conflict.earlier();
-    writes.add(writer.access());
-    if (writer.index() < log.getFirstIndex()) {
-      truncated = true;
-    } else {
-      addWrites(writer.index(), AccessLog.Link.PREVIOUS_WRITE, fromMicros, filter);
-      addWrites(writer.index(), AccessLog.Link.NEXT_WRITE, Long.MIN_VALUE, filter);
+    writes.add(getWriter().access());
+    visitWrites(
+        fromMicros,
+        index -> {
+          if (filter.test(index)) {
+            writes.add(log.getAccess(index));
+          }
+        });
+  }
+
+  private Participant getWriter() {
+    return conflict.later().isWrite() ? conflict.later() : conflict.earlier();
+  }
+
+  /**
+   * Passes on the indexes of the writes near the conflict's own, and returns whether any is
+   * omitted.
+   */
+  private boolean visitWrites(long fromMicros, LongConsumer visitor) {
+    long index = getWriter().index();
+    if (index < log.getFirstIndex()) {
+      return true;
     }
+    boolean omitsOlder = visitWrites(index, AccessLog.Link.PREVIOUS_WRITE, fromMicros, visitor);
+    return visitWrites(index, AccessLog.Link.NEXT_WRITE, Long.MIN_VALUE, visitor) || omitsOlder;
   }
 
   /** Returns other traces that wrote during the conflict, or ran during it and wrote afterwards. */
@@ -63,11 +78,19 @@ final class WriteHistory {
         conflict.missesInsert()
             ? Math.min(conflict.getStartMicros(), later.position().traceStartMicros())
             : conflict.getStartMicros();
-    loadWrites(startMicros, index -> log.getTraceStartMicros(index) <= endMicros);
-    return streamOtherWrites(startMicros)
-        .map(AccessRecord::position)
-        .sorted(Comparator.comparingLong(Position::endMicros))
-        .map(Position::traceId)
+    List<Long> indexes = new ArrayList<>();
+    visitWrites(
+        startMicros,
+        index -> {
+          if (log.getTraceStartMicros(index) <= endMicros
+              && log.getEndMicros(index) >= startMicros
+              && isOtherWrite(log.getTraceId(index), log.getFieldHash(index))) {
+            indexes.add(index);
+          }
+        });
+    return indexes.stream()
+        .sorted(Comparator.comparingLong(log::getEndMicros))
+        .map(log::getTraceId)
         .distinct()
         .limit(MAX_WRITER_COUNT)
         .toList();
@@ -86,6 +109,10 @@ final class WriteHistory {
     if (changes.isEmpty()) {
       return null;
     }
+    // A hot key's history is truncated, which shows without decoding it.
+    if (visitWrites(conflict.getStartMicros() - ResourceShard.LOOKAHEAD_MICROS, index -> {})) {
+      return null;
+    }
     // Each older write costs a cache miss, and those during the conflict nearly always suffice.
     loadWrites(
         conflict.getStartMicros(), index -> log.getStartMicros(index) <= conflict.getEndMicros());
@@ -93,7 +120,7 @@ final class WriteHistory {
       return null;
     }
     loadWrites(Long.MIN_VALUE, index -> true);
-    return truncated ? null : findUnexplainedChange(changes);
+    return findUnexplainedChange(changes);
   }
 
   /**
@@ -160,27 +187,34 @@ final class WriteHistory {
   private Stream<AccessRecord> streamOtherWrites(long fromMicros) {
     return writes.stream()
         .filter(write -> write.position().endMicros() >= fromMicros)
-        .filter(
-            write ->
-                write.position().traceId() != conflict.earlier().getPosition().traceId()
-                    && write.position().traceId() != conflict.later().getPosition().traceId())
-        .filter(write -> observations.stream().anyMatch(write::overlapsField));
+        .filter(write -> isOtherWrite(write.position().traceId(), write.fieldHash()));
   }
 
-  private void addWrites(
-      long fromIndex, AccessLog.Link direction, long fromMicros, LongPredicate filter) {
+  /** Whether a write is of a third trace, and on a field that the conflict's sides accessed. */
+  private boolean isOtherWrite(long traceId, int fieldHash) {
+    if (traceId == conflict.earlier().getPosition().traceId()
+        || traceId == conflict.later().getPosition().traceId()) {
+      return false;
+    }
+    for (AccessRecord observation : observations) {
+      if (AccessRecord.fieldsOverlap(fieldHash, observation.fieldHash())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean visitWrites(
+      long fromIndex, AccessLog.Link direction, long fromMicros, LongConsumer visitor) {
     long index = log.getLink(fromIndex, direction);
     for (int count = 0; count < MAX_WRITE_COUNT && log.reachesTime(index, fromMicros); count++) {
-      if (filter.test(index)) {
-        writes.add(log.getAccess(index));
-      }
+      visitor.accept(index);
       index = log.getLink(index, direction);
     }
     // Writes that are a second away from the conflict cannot have been in flight during it.
-    truncated |=
-        index != AccessLog.NONE
-            && log.getEndMicros(index) > conflict.getStartMicros() - ResourceShard.LOOKAHEAD_MICROS
-            && log.getEndMicros(index) < conflict.getEndMicros() + ResourceShard.LOOKAHEAD_MICROS;
+    return index != AccessLog.NONE
+        && log.getEndMicros(index) > conflict.getStartMicros() - ResourceShard.LOOKAHEAD_MICROS
+        && log.getEndMicros(index) < conflict.getEndMicros() + ResourceShard.LOOKAHEAD_MICROS;
   }
 
   private static boolean hasChanged(AccessRecord previous, AccessRecord next) {

@@ -74,7 +74,7 @@ class HotRowTest {
 
     history.runShard();
 
-    assertThat(history.occurrenceCount).isLessThan(110L * REQUEST_COUNT);
+    assertThat(history.occurrenceCount).isLessThan(70L * REQUEST_COUNT);
   }
 
   @ParameterizedTest
