@@ -103,9 +103,13 @@ class ZoneTest {
   void waitForTwoLostZonesStartsNoSampling() {
     startCluster("abcabc", true);
     cluster.queue.scheduleTask(
-        60 * SECOND, () -> listCollectors("bc").forEach(SimulatedCollector::losePower));
+        20 * SECOND,
+        () -> {
+          new FaultInjector(cluster).startFault(FaultInjector.Fault.CONTROLLER_OUTAGE);
+          listCollectors("bc").forEach(SimulatedCollector::losePower);
+        });
 
-    for (int count = 0; count < 100 * 80; count++) {
+    for (int count = 0; count < 50 * 80; count++) {
       byte[] body = new byte[1000];
       cluster.queue.random.nextBytes(body);
       simulation.workload.emitRead(
