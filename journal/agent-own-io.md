@@ -58,3 +58,9 @@ It follows interfaces, but not `Runnable`, so the deferred actions were added by
 - Foreign code ran under five locks, and no longer does: a server's `setHeader` in `ServerExchange`, an exception's methods in `ClientExchange`, Netty's headers in `ReactorCall`,
   protobuf's descriptors in `LoadedTypes`, and the class loader in `InstalledHook`. The last could deadlock with a parent loader that is not parallel-capable. None was seen to hang.
 - Under a branch's lock, only the agent's code and the JDK's collections run. While the emitter is backlogged, a gRPC event that a service's thread builds under its exchange's lock still reads protobuf's descriptors.
+
+## With and without the agent
+
+The groups `host/*-faults` send one pool's writes to PostgreSQL, MariaDB, MySQL and Redis during a stall, a failover, a table lock and at a connection limit,
+and compare the answers and both servers' rows. All 16 pass. Of six that were also run on the release, three differed: PostgreSQL's table lock, MariaDB's stall
+(10 of 16 rows on the second server) and Redis's connection limit. The second server is no replica, and only PostgreSQL has a real pooler.
