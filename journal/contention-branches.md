@@ -15,3 +15,6 @@ result was a number, lay inside a document, or had the digits of a store's reply
 A branch does not separate a cache hit from a refusal: both skip work, and serial runs take both. There the values' origins decide. An id from a third party is data, and a request that passes on the earlier one's value has adopted it.
 
 **Cost.** An oversell whose loser both takes a new branch and returns the negative stock is now an anomaly.
+
+**Live check.** The 70 bugs of sets 2, 4 and 5 whose recorded trials have a proof ran once each. `parkingexit` and `chargebeforeflush` were anomalies under the wrong rule above, and are confirmed without it.
+`snapshotundo` had its proof, but production's record did not witness it. The other 67 were confirmed. All of set 3 gave 16 reports, none false, and 5 correct flows with an anomaly, against 15 and 5 before.
