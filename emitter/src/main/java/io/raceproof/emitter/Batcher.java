@@ -204,6 +204,7 @@ final class Batcher {
             gaps,
             createLedger(batched, sampledOut, dropped),
             buffer.drainUnwatched());
+    buffer.drainDestinations(writer::addDestination);
     BatchWriter nextWriter =
         writer.getRetainedBytes() > MAX_RETAINED_BYTES ? new BatchWriter() : writer;
     outbox.addBatch(header, writer.finishBatch(header), buffer.getClock().readLocalMicros());

@@ -5,15 +5,20 @@ import io.raceproof.protocol.batch.Gap;
 import io.raceproof.protocol.batch.Seal;
 import io.raceproof.protocol.batch.UnwatchedOperation;
 import io.raceproof.protocol.clock.HybridClock;
+import io.raceproof.protocol.event.DestinationIds;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.wire.Frame;
 import java.lang.ref.Reference;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -31,6 +36,7 @@ public final class EventBuffer {
   private final MemoryBudget budget;
   private final UnwatchedCounts unwatchedCounts = new UnwatchedCounts();
 
+  private final Set<Long> destinationIds = ConcurrentHashMap.newKeySet();
   private final GapRecorder gaps = new GapRecorder();
   private final PendingCommands commands = new PendingCommands(gaps);
   private final HybridClock clock;
@@ -164,6 +170,23 @@ public final class EventBuffer {
 
   public void countUnwatched(String library, String description) {
     unwatchedCounts.countOperation(library, description);
+  }
+
+  /**
+   * Declares that the service consumes {@code destination}, the key that a publish to it accesses.
+   * Candidates then wait for its deliveries.
+   */
+  public void declareConsumer(String destination) {
+    Long id = DestinationIds.hashDestination(destination);
+    if (!destinationIds.contains(id) && destinationIds.size() < DestinationIds.MAX_COUNT) {
+      destinationIds.add(id);
+    }
+  }
+
+  void drainDestinations(LongConsumer consumer) {
+    for (Iterator<Long> ids = destinationIds.iterator(); ids.hasNext(); ids.remove()) {
+      consumer.accept(ids.next());
+    }
   }
 
   /** {@code listener} runs on a service's thread when enough events await encoding. */

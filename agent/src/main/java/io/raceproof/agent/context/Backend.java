@@ -50,6 +50,9 @@ public interface Backend extends UnwatchedCounter {
   /** Counts an event as sampled out, in place of {@link #emit}. */
   default void skipEvent(EventKind kind, long startMicros, long endMicros) {}
 
+  /** Notes that the service consumes {@code destination}, the key that a publish accesses. */
+  default void declareConsumer(String destination) {}
+
   /** Notes that the service has used the network, so that the agent may use it too. */
   default void allowNetworkUse() {}
 

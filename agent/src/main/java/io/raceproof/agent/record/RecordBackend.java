@@ -60,6 +60,11 @@ public final class RecordBackend implements Backend {
   }
 
   @Override
+  public void declareConsumer(String destination) {
+    buffer.declareConsumer(destination);
+  }
+
+  @Override
   public void allowNetworkUse() {
     emitter.endDeferral();
   }

@@ -10,6 +10,7 @@ import io.raceproof.protocol.cluster.RosterEntry;
 import io.raceproof.protocol.cluster.ServicePatterns;
 import io.raceproof.protocol.cluster.WindowDefect;
 import io.raceproof.protocol.cluster.WindowDefect.Scope;
+import io.raceproof.protocol.event.DestinationIds;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.witness.MissingEvidence;
 import io.raceproof.protocol.witness.MissingEvidence.Cause;
@@ -84,7 +85,7 @@ final class EmitterTimeline {
       return;
     }
     addPatterns(receipt.patternIds());
-    if (patternIds.isEmpty()) {
+    if (patternIds.stream().allMatch(DestinationIds::isDestination)) {
       statelessEventCount += receipt.header().eventCount();
       if (statelessEventCount >= MIN_STATELESS_EVENT_COUNT) {
         patternIds.add(ServicePatterns.STATELESS_PATTERN_ID);
@@ -356,7 +357,11 @@ final class EmitterTimeline {
 
   private void addPatterns(Set<Long> ids) {
     for (Long id : ids) {
-      if (patternIds.size() < ServicePatterns.MAX_PATTERN_COUNT) {
+      if (DestinationIds.isDestination(id)
+          ? !patternIds.contains(id)
+              && patternIds.stream().filter(DestinationIds::isDestination).count()
+                  < DestinationIds.MAX_COUNT
+          : patternIds.size() < ServicePatterns.MAX_PATTERN_COUNT) {
         patternIds.add(id);
       }
     }

@@ -45,9 +45,13 @@ final class CandidateAssembler {
   private static final long MIN_RETRY_MICROS = 100_000;
   private static final long SAMPLED_RETRY_MICROS = 1_000_000;
   private static final long MAX_RETRY_MICROS = 2_000_000;
+  private static final long MAX_LAGGING_RETRY_MICROS = 5_000_000;
 
   /** Up to this many jobs that wait for windows or events take no room from the others. */
   private static final int MAX_WAITING_COUNT = 2048;
+
+  /** Further jobs that would wait for a lagging consumer are incomplete, and offered again. */
+  private static final int MAX_LAGGING_COUNT = MAX_WAITING_COUNT / 2;
 
   /** A job retains the log for this long in any case. */
   private static final long MIN_PIN_MICROS = 30_000_000;
@@ -80,6 +84,9 @@ final class CandidateAssembler {
 
     /** Whether its last round of lookups has found that events may still arrive. */
     boolean awaitsEvents;
+
+    /** Whether those events are the delivery to a consumer that lags. */
+    boolean awaitsConsumer;
 
     /** Whether its windows were open at the last check, and when they are checked again. */
     boolean awaitsWindows;
@@ -151,10 +158,13 @@ final class CandidateAssembler {
   }
 
   /**
-   * Returns the offers whose jobs wait for lookups or submissions, and not for windows or events.
+   * Returns the offers whose jobs wait for lookups, submissions or a lagging consumer, and not for
+   * windows or other events.
    */
   Stream<WitnessOffer> streamBackloggedOffers() {
-    return jobs.stream().filter(job -> !job.isWaiting()).map(job -> job.assembly.getOffer());
+    return jobs.stream()
+        .filter(job -> !job.isWaiting() || job.awaitsConsumer)
+        .map(job -> job.assembly.getOffer());
   }
 
   /** Returns the number of jobs that count against the limit on assemblies. */
@@ -286,7 +296,14 @@ final class CandidateAssembler {
     }
     job.usesExpeditedLookup = false;
     Candidate candidate = job.assembly.findCandidate(view);
+    boolean lags = candidate == null && job.assembly.awaitsLaggingConsumer(view);
+    if (lags
+        && !job.awaitsConsumer
+        && jobs.stream().filter(other -> other.awaitsConsumer).count() >= MAX_LAGGING_COUNT) {
+      candidate = job.assembly.abandonWait();
+    }
     job.awaitsEvents = candidate == null;
+    job.awaitsConsumer = lags && candidate == null;
     if (candidate == null) {
       long now = platform.scheduler().getMonotonicMicros();
       suspendJob(job);
@@ -296,7 +313,7 @@ final class CandidateAssembler {
               ? now
               : now
                   + Math.min(
-                      MAX_RETRY_MICROS,
+                      lags ? MAX_LAGGING_RETRY_MICROS : MAX_RETRY_MICROS,
                       job.isSampled()
                           ? SAMPLED_RETRY_MICROS + now - job.acceptedMicros
                           : MIN_RETRY_MICROS + (now - job.acceptedMicros) / 3);

@@ -32,7 +32,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class CandidateAssembly {
 
-  /** How long a delivery, an abandoned callee or a related trace is waited for. None may exist. */
+  /**
+   * How long an abandoned callee, a related trace or a delivery to an unknown consumer is waited
+   * for. None may exist.
+   */
   private static final long OPTIONAL_TIMEOUT_MICROS = 5_000_000;
 
   /** Beyond this size, the Base64 of the traces would exceed the limit of a stored candidate. */
@@ -43,6 +46,7 @@ final class CandidateAssembly {
 
   private final WitnessOffer offer;
   private final CollectorSettings settings;
+  private final ConsumerDirectory consumers;
   private final TraceClosure closure;
 
   private final Set<Long> wholeTraceIds = new HashSet<>();
@@ -59,7 +63,8 @@ final class CandidateAssembly {
 
   private boolean needsFinalRound;
 
-  CandidateAssembly(WitnessOffer offer, CollectorSettings settings) {
+  CandidateAssembly(WitnessOffer offer, CollectorSettings settings, ConsumerDirectory consumers) {
+    this.consumers = consumers;
     this.offer = offer;
     this.settings = settings;
     this.closure = new TraceClosure(offer.witness());
@@ -87,7 +92,47 @@ final class CandidateAssembly {
   }
 
   private boolean awaitsDelivery(WindowView view) {
-    return closure.getLinks().stream().anyMatch(link -> mayGainDelivery(link, view));
+    return closure.getLinks().stream().anyMatch(link -> mayGainDelivery(link, view))
+        || awaitsConsumer(view);
+  }
+
+  /** Whether a known consumer has not handled a published message, and still has time to. */
+  private boolean awaitsConsumer(WindowView view) {
+    return view.coverage().throughMicros() <= getDeadlineMicros()
+        && findPendingConsumer().isPresent();
+  }
+
+  /** Whether only a consumer that lags beyond the wait for an unknown one keeps it pending. */
+  boolean awaitsLaggingConsumer(WindowView view) {
+    return !isRecent(offer.witness().endMicros(), view) && awaitsConsumer(view);
+  }
+
+  /** Returns an incomplete candidate, in place of a wait for a lagging consumer. */
+  Candidate abandonWait() {
+    return new Candidate(
+        offer.witness().withSampleGroups(null),
+        List.of(),
+        List.of(
+            new MissingEvidence(
+                MissingEvidence.Cause.PARTIAL_TRACE,
+                0,
+                -1,
+                -1,
+                "a consumer has not handled a published message yet")));
+  }
+
+  private Optional<String> findPendingConsumer() {
+    return closure.getLinks().stream()
+        .flatMap(
+            link ->
+                consumers
+                    .findPendingConsumer(link, closure.listServedServices(link.messageId()))
+                    .stream())
+        .findFirst();
+  }
+
+  private long getDeadlineMicros() {
+    return offer.witness().endMicros() + TimeUnit.MICROSECONDS.convert(settings.horizon());
   }
 
   /** The required traces may have gained detached work while the candidate waited. */
@@ -102,7 +147,7 @@ final class CandidateAssembly {
 
   /** Returns an assembly of the same witness that has fetched nothing. */
   CandidateAssembly withoutEvents() {
-    CandidateAssembly empty = new CandidateAssembly(offer, settings);
+    CandidateAssembly empty = new CandidateAssembly(offer, settings, consumers);
     empty.separatesOptionalKeys = separatesOptionalKeys;
     return empty;
   }
@@ -230,7 +275,12 @@ final class CandidateAssembly {
     }
     boolean pending = open || awaitsDelivery || needsFinalRound;
     List<String> omissions = new ArrayList<>(closure.listOmissions());
-    findLostDelivery(view).ifPresent(omissions::add);
+    findLostDelivery(view)
+        .or(
+            () ->
+                findPendingConsumer()
+                    .map(service -> "a delivery that " + service + " did not handle in time"))
+        .ifPresent(omissions::add);
     omissions.addAll(new LostCallers(closure).listOmissions());
     for (Trace trace : closure.listRelatedTraces()) {
       State state = trace.events().isEmpty() ? State.INCOMPLETE : judgeTrace(trace, view).state();
@@ -289,8 +339,7 @@ final class CandidateAssembly {
       return markPartial(trace, "all its events", List.of());
     }
     Completeness windows = TraceCompleteness.judgeWindows(trace, view);
-    long deadlineMicros =
-        offer.witness().endMicros() + TimeUnit.MICROSECONDS.convert(settings.horizon());
+    long deadlineMicros = getDeadlineMicros();
     boolean timedOut = view.coverage().throughMicros() > deadlineMicros;
     if (windows.state() == State.OPEN
         && timedOut

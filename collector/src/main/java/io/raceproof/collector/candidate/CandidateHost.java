@@ -82,6 +82,10 @@ public final class CandidateHost {
         });
   }
 
+  public ConsumerDirectory getConsumers() {
+    return pipeline.getConsumers();
+  }
+
   public void addWitness(Witness witness) {
     input.witnesses.add(witness);
     input.earliestMicros = Math.min(input.earliestMicros, witness.startMicros());

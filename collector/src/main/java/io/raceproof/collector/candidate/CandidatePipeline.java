@@ -79,6 +79,7 @@ final class CandidatePipeline {
   private final Map<QueueKey, WitnessQueue> queues = new LinkedHashMap<>();
   private final DelayedWitnesses delayed =
       new DelayedWitnesses(witness -> getQueue(witness).addWitness(witness));
+  private final ConsumerDirectory consumers = new ConsumerDirectory();
   private final UnsentTallies tallies = new UnsentTallies();
   private final PatternTurns turns = new PatternTurns();
   private final OfferSelector selector = new OfferSelector(turns);
@@ -106,6 +107,11 @@ final class CandidatePipeline {
     this.evictedMicros = getNowMicros();
     this.worker = platform.createWorker("offer");
     this.assembler = new CandidateAssembler(platform, lookups, views, this::retryWitness, onGap);
+  }
+
+  /** Any thread may call it. */
+  ConsumerDirectory getConsumers() {
+    return consumers;
   }
 
   void addTally(OccurrenceTally.Key key, OccurrenceTally tally) {
@@ -290,7 +296,7 @@ final class CandidatePipeline {
           offer, decisions.get(index), hasLateAccess.test(offer.witness()), getNowMicros());
       if (decisions.get(index).accepted()) {
         Timeline.logStage(Timeline.Stage.ACCEPTED, offer.witness());
-        CandidateAssembly assembly = new CandidateAssembly(offer, settings);
+        CandidateAssembly assembly = new CandidateAssembly(offer, settings, consumers);
         int turn = turns.takeTurn(offer.witness(), getNowMicros());
         if (expedited) {
           assembler.addExpeditedAssembly(assembly, turn);

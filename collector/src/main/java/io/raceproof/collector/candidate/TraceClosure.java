@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 
 /**
  * The events fetched for one witness, and the bounded closure of its two traces over message links
@@ -32,7 +33,7 @@ final class TraceClosure {
   private static final int MAX_CHECK_MESSAGE_COUNT = 12;
 
   /** One message of an event in the closure, and whether the other side's event was found. */
-  record Link(long messageId, Event event, boolean resolved) {
+  record Link(long messageId, long orderingKey, Event event, boolean resolved) {
     boolean isDelivery() {
       return event.kind() == EventKind.ENTRY;
     }
@@ -147,6 +148,14 @@ final class TraceClosure {
     return links;
   }
 
+  /** Returns the services that have had a delivery of a message with {@code messageId}. */
+  Set<String> listServedServices(long messageId) {
+    return eventsByMessage.getOrDefault(messageId, List.of()).stream()
+        .filter(event -> event.kind() == EventKind.ENTRY)
+        .map(event -> event.origin().service())
+        .collect(Collectors.toSet());
+  }
+
   /** Returns the messages of the related checks. They are looked up, but never waited for. */
   List<Link> getCheckLinks() {
     return checkLinks;
@@ -223,7 +232,7 @@ final class TraceClosure {
   private Link followMessage(Event event, MessageLink message, LongConsumer traceIdConsumer) {
     List<Event> found = findCounterparts(event, message.messageId());
     found.forEach(counterpart -> traceIdConsumer.accept(counterpart.position().traceId()));
-    return new Link(message.messageId(), event, !found.isEmpty());
+    return new Link(message.messageId(), message.orderingKey(), event, !found.isEmpty());
   }
 
   private void includeTrace(long traceId) {

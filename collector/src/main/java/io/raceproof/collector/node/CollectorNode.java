@@ -142,7 +142,13 @@ public final class CollectorNode {
         new LookupServer(log, peers, platform.createWorker("lookup"), replicator::reportUnreadable);
     controller =
         new ControllerLink(
-            platform, peers, owner, this::installMap, this::getStatus, this::getHealth);
+            platform,
+            peers,
+            owner,
+            candidates.getConsumers(),
+            this::installMap,
+            this::getStatus,
+            this::getHealth);
     missingBatches = new MissingBatchTracker(peers, settings, controller::requestRebuild);
     storage = new StorageQueue(replicator::storeBatch, scheduler, settings.getQueueBytes());
     admission = new Admission(storage, peers, log, replicator, scheduler);

@@ -1,5 +1,6 @@
 package io.raceproof.collector.node;
 
+import io.raceproof.collector.candidate.ConsumerDirectory;
 import io.raceproof.collector.peer.Peers;
 import io.raceproof.collector.platform.Platform;
 import io.raceproof.collector.platform.Worker;
@@ -53,6 +54,7 @@ final class ControllerLink {
   private final Platform platform;
   private final Peers peers;
   private final EmitterOwner owner;
+  private final ConsumerDirectory consumers;
   private final Consumer<ClusterMap> onMap;
   private final Supplier<CollectorStatus> statuses;
   private final Supplier<CollectorHealth> healthSource;
@@ -80,6 +82,7 @@ final class ControllerLink {
       Platform platform,
       Peers peers,
       EmitterOwner owner,
+      ConsumerDirectory consumers,
       Consumer<ClusterMap> onMap,
       Supplier<CollectorStatus> statuses,
       Supplier<CollectorHealth> healthSource)
@@ -87,6 +90,7 @@ final class ControllerLink {
     this.platform = platform;
     this.peers = peers;
     this.owner = owner;
+    this.consumers = consumers;
     this.onMap = onMap;
     this.statuses = statuses;
     this.healthSource = healthSource;
@@ -211,6 +215,7 @@ final class ControllerLink {
         return;
       }
       prober.setAssignedProbes(assignment.probes());
+      consumers.setConsumers(assignment.consumers());
     }
     prober.confirmHeartbeat(heartbeat);
     updateFile.writeUpdates(RosterUpdateFile.Updates.NONE);

@@ -10,6 +10,7 @@ import io.raceproof.protocol.batch.Batch;
 import io.raceproof.protocol.cluster.ClusterMap;
 import io.raceproof.protocol.cluster.Member;
 import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.DestinationIds;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -73,7 +74,7 @@ final class ChunkWriter {
 
   /**
    * Adds the accesses whose partitions have moved after {@code shuffledEpoch}, and returns the
-   * patterns of all accesses. A malformed batch throws and adds nothing.
+   * patterns of all accesses and consumed destinations. A malformed batch throws and adds nothing.
    */
   Set<Long> addBatch(Batch batch, long shuffledEpoch, long receivedMicros) {
     List<AccessSite> sites = batch.sections().sites();
@@ -82,6 +83,11 @@ final class ChunkWriter {
     for (int index = 0; index < batchSiteIds.length; index++) {
       batchSiteIds[index] = siteIds.computeIfAbsent(sites.get(index), site -> siteIds.size());
       patternIds.add(sites.get(index).patternId());
+    }
+    for (long id : batch.sections().messageIds()) {
+      if (DestinationIds.isDestination(id)) {
+        patternIds.add(id);
+      }
     }
     for (ChunkBuffer buffer : buffers) {
       buffer.startChunk();

@@ -176,7 +176,9 @@ class CandidateAssemblerTest implements Scheduler {
             10 * SECOND,
             10 * SECOND);
     return new CandidateAssembly(
-        new WitnessOffer(witness.withSampleGroups(groups), true, 1), CollectorSettings.DEFAULT);
+        new WitnessOffer(witness.withSampleGroups(groups), true, 1),
+        CollectorSettings.DEFAULT,
+        new ConsumerDirectory());
   }
 
   /** Returns the only event so far of a request that has not ended. */

@@ -37,7 +37,8 @@ class CandidateAssemblyTest {
             0,
             0);
     CandidateAssembly assembly =
-        new CandidateAssembly(new WitnessOffer(witness, true, 1), CollectorSettings.DEFAULT);
+        new CandidateAssembly(
+            new WitnessOffer(witness, true, 1), CollectorSettings.DEFAULT, new ConsumerDirectory());
 
     List<LookupKey> searched = new ArrayList<>();
     for (List<LookupKey> keys = assembly.listUncoveredKeys(searched);

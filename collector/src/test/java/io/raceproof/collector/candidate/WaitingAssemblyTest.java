@@ -17,34 +17,49 @@ import io.raceproof.protocol.clock.StepPath;
 import io.raceproof.protocol.cluster.CandidateSink;
 import io.raceproof.protocol.cluster.OfferDecision;
 import io.raceproof.protocol.cluster.PackedCandidate;
+import io.raceproof.protocol.cluster.ServicePatterns;
 import io.raceproof.protocol.cluster.WitnessOffer;
 import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.Access;
+import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.Completion;
+import io.raceproof.protocol.event.DestinationIds;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventId;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.MessageLink;
+import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Origin;
+import io.raceproof.protocol.event.Protocol;
+import io.raceproof.protocol.json.CompressedJson;
 import io.raceproof.protocol.witness.Anomaly;
+import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.MissingEvidence;
 import io.raceproof.protocol.witness.Signature;
 import io.raceproof.protocol.witness.Witness;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Assemblies that wait for windows, events or the controller. */
 class WaitingAssemblyTest implements Scheduler, Lookups, Worker, CandidateSink {
   private static final long SECOND = 1_000_000;
   private static final long START_MICROS = 10 * SECOND;
+  private static final long DELIVERY_TRACE_ID = 1_000_000;
+  private static final List<MessageLink> MESSAGE = List.of(new MessageLink(77, 0));
   private static final Origin ORIGIN = new Origin(1, "inventory", "pod", "build");
 
   private final TreeMap<Long, List<Runnable>> tasks = new TreeMap<>();
   private final List<PackedCandidate> stored = new ArrayList<>();
+  private final ConsumerDirectory consumers = new ConsumerDirectory();
+  private final List<Event> deliveries = new ArrayList<>();
   private long nowMicros = START_MICROS + 3 * SECOND;
   private LongFunction<List<Event>> traces = traceId -> List.of(createEntry(traceId));
   private int traceLookupCount;
@@ -82,6 +97,68 @@ class WaitingAssemblyTest implements Scheduler, Lookups, Worker, CandidateSink {
 
     assertThat(stored).singleElement().matches(packed -> packed.missingEvidence().isEmpty());
     assertThat(traceLookupCount).isEqualTo(2);
+  }
+
+  @Test
+  void candidateWaitsForAKnownConsumerThatLags() {
+    declareConsumers("tasks:1", "worker", "spare-worker");
+    addPublishingAssembly(1, Protocol.REDIS, "tasks:2");
+    runFor(40 * SECOND);
+    assertThat(stored).isEmpty();
+    assertThat(assembler.getJobCount()).isZero();
+    assertThat(assembler.streamBackloggedOffers()).hasSize(1);
+
+    addDelivery("worker");
+    runFor(8 * SECOND);
+
+    assertThat(getStoredCandidate().traces()).hasSize(2);
+    assertThat(getStoredCandidate().omissions()).isEmpty();
+  }
+
+  @Test
+  void candidateWaitsForEachServiceThatConsumesATopic() {
+    declareConsumers("orders", "mailer", "worker");
+    addPublishingAssembly(1, Protocol.KAFKA, "orders");
+    addDelivery("mailer");
+    runFor(20 * SECOND);
+    assertThat(stored).isEmpty();
+
+    addDelivery("worker");
+    runFor(8 * SECOND);
+
+    assertThat(getStoredCandidate().traces()).hasSize(3);
+    assertThat(getStoredCandidate().omissions()).isEmpty();
+  }
+
+  @Test
+  void appendToAnotherKeyIsAwaitedNoLonger() {
+    declareConsumers("tasks", "worker");
+    addPublishingAssembly(1, Protocol.REDIS, "audit");
+    runFor(5 * SECOND);
+
+    assertThat(getStoredCandidate().omissions()).isEmpty();
+  }
+
+  @Test
+  void deliveryThatNeverComesIsAnOmission() {
+    declareConsumers("tasks", "worker");
+    addPublishingAssembly(1, Protocol.REDIS, "tasks");
+    runFor((CollectorSettings.DEFAULT.horizon().toSeconds() + 10) * SECOND);
+
+    assertThat(getStoredCandidate().omissions()).singleElement().asString().contains("worker");
+    assertThat(traceLookupCount).isEqualTo(2);
+  }
+
+  @Test
+  void waitsForALaggingConsumerPastTheirLimitAreIncomplete() {
+    declareConsumers("tasks", "worker");
+    for (int traceId = 1; traceId <= 1100; traceId++) {
+      addPublishingAssembly(traceId, Protocol.REDIS, "tasks");
+    }
+    runFor(30 * SECOND);
+
+    assertThat(stored).hasSize(1100 - 1024).noneMatch(packed -> packed.missingEvidence().isEmpty());
+    assertThat(assembler.getJobCount()).isZero();
   }
 
   @Test
@@ -127,6 +204,47 @@ class WaitingAssemblyTest implements Scheduler, Lookups, Worker, CandidateSink {
         .contains("could not be stored");
   }
 
+  private Candidate getStoredCandidate() {
+    assertThat(stored).singleElement().matches(packed -> packed.missingEvidence().isEmpty());
+    return CompressedJson.decodeValue(stored.get(0).compressed().unwrap(), Candidate.class);
+  }
+
+  private void declareConsumers(String destination, String... services) {
+    Set<Long> ids = Set.of(DestinationIds.hashDestination(destination));
+    consumers.setConsumers(
+        Stream.of(services).map(service -> new ServicePatterns(service, ids)).toList());
+  }
+
+  private void addPublishingAssembly(long traceId, Protocol protocol, String destination) {
+    traces =
+        id ->
+            List.of(
+                createEntry(id),
+                new TraceBuilder(id, START_MICROS, "reserve")
+                    .createEvent(
+                        EventKind.COMMAND,
+                        new TraceBuilder.Step(ORIGIN, Label.of(1), START_MICROS, START_MICROS),
+                        Bytes.EMPTY,
+                        List.of(
+                            Access.of(TraceBuilder.getResource(destination), AccessType.APPEND)),
+                        MESSAGE)
+                    .withOperation(
+                        new Operation(protocol, "", Bytes.EMPTY, Bytes.EMPTY, Completion.REPLIED)));
+    addAssembly(traceId, START_MICROS);
+  }
+
+  private void addDelivery(String service) {
+    Origin origin = new Origin(2 + deliveries.size(), service, "pod", "build");
+    deliveries.add(
+        new TraceBuilder(DELIVERY_TRACE_ID + deliveries.size(), nowMicros, "consume")
+            .createEvent(
+                EventKind.ENTRY,
+                new TraceBuilder.Step(origin, Label.of(0), nowMicros, nowMicros),
+                Bytes.EMPTY,
+                List.of(),
+                MESSAGE));
+  }
+
   private void addAssembly(long traceId, long micros) {
     EventId access = new EventId(traceId, StepPath.of(1));
     Witness witness =
@@ -141,7 +259,9 @@ class WaitingAssemblyTest implements Scheduler, Lookups, Worker, CandidateSink {
             micros,
             micros);
     assembler.addAssembly(
-        new CandidateAssembly(new WitnessOffer(witness, true, 1), CollectorSettings.DEFAULT), 0);
+        new CandidateAssembly(
+            new WitnessOffer(witness, true, 1), CollectorSettings.DEFAULT, consumers),
+        0);
   }
 
   private static Event createEntry(long traceId) {
@@ -178,7 +298,9 @@ class WaitingAssemblyTest implements Scheduler, Lookups, Worker, CandidateSink {
     for (LookupKey key : keys) {
       if (key.kind() == LookupKey.Kind.TRACE) {
         traceLookupCount++;
-        events.addAll(traces.apply(key.id()));
+        events.addAll(key.id() < DELIVERY_TRACE_ID ? traces.apply(key.id()) : deliveries);
+      } else {
+        events.addAll(deliveries);
       }
     }
     scheduleTask(0, () -> onResult.accept(new LookupResult(events, List.of())));

@@ -87,6 +87,7 @@ final class Assignments {
         roster.getVersion(),
         owned,
         patterns,
+        roster.listConsumers(),
         new ProbeAssignment(state, collectorId).listProbes(),
         roster.getPurgedThroughMicros());
   }

@@ -188,6 +188,14 @@ public final class Roster {
     return ids == null ? Set.of() : Set.copyOf(ids);
   }
 
+  /** Returns the services that have consumed messages, each with only its destinations. */
+  public List<ServicePatterns> listConsumers() {
+    return patternIds.entrySet().stream()
+        .map(known -> new ServicePatterns(known.getKey(), known.getValue()).selectDestinations())
+        .filter(consumer -> !consumer.patternIds().isEmpty())
+        .toList();
+  }
+
   public boolean mayAccessAnyPattern(String service) {
     return ServicePatterns.mayAccessAny(patternIds.getOrDefault(service, new TreeSet<>()));
   }

@@ -75,6 +75,11 @@ public final class BatchWriter {
     eventCount += event.kind().eventCount();
   }
 
+  /** Declares that the emitter consumes the {@link io.raceproof.protocol.event.DestinationIds}. */
+  public void addDestination(long destinationId) {
+    addMessageId.accept(destinationId);
+  }
+
   /** Whether a batch that ends now separates no request from the bodies that it repeats. */
   public boolean isAtFrameBoundary() {
     return content.length() == 0;

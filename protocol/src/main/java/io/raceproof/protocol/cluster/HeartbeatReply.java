@@ -19,6 +19,7 @@ public record HeartbeatReply(@Nullable Assignment assignment, long leaderId) {
    * @param roster the emitters for which {@link ClusterMap#isOwner} holds, including those retired
    *     and not yet purged
    * @param servicePatterns the known patterns of the services in {@code roster}
+   * @param consumers the destinations that each service of the whole roster has consumed
    * @param purgedThroughMicros the roster may lack emitters that ran until this time
    */
   public record Assignment(
@@ -26,14 +27,17 @@ public record HeartbeatReply(@Nullable Assignment assignment, long leaderId) {
       long rosterVersion,
       List<RosterEntry> roster,
       List<ServicePatterns> servicePatterns,
+      List<ServicePatterns> consumers,
       List<AssignedProbe> probes,
       long purgedThroughMicros) {
     public Assignment {
+      consumers = Objects.requireNonNullElse(consumers, List.of());
       probes = Objects.requireNonNullElse(probes, List.of());
     }
 
     public Assignment withRosterVersion(long version) {
-      return new Assignment(map, version, roster, servicePatterns, probes, purgedThroughMicros);
+      return new Assignment(
+          map, version, roster, servicePatterns, consumers, probes, purgedThroughMicros);
     }
   }
 

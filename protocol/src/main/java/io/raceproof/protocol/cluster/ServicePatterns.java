@@ -1,8 +1,13 @@
 package io.raceproof.protocol.cluster;
 
+import io.raceproof.protocol.event.DestinationIds;
 import java.util.Set;
+import java.util.stream.Collectors;
 
-/** Key patterns that {@code service} has accessed, which the silence of its emitters affects. */
+/**
+ * Key patterns that {@code service} has accessed, which the silence of its emitters affects, and
+ * the {@link DestinationIds} that it has consumed.
+ */
 public record ServicePatterns(String service, Set<Long> patternIds) {
   /**
    * A service with this many patterns has keys whose ids were not recognized, and may access any.
@@ -17,6 +22,13 @@ public record ServicePatterns(String service, Set<Long> patternIds) {
 
   /** Whether the silence of a service with {@code patternIds} affects all patterns. */
   public static boolean mayAccessAny(Set<Long> patternIds) {
-    return patternIds.isEmpty() || patternIds.size() >= MAX_PATTERN_COUNT;
+    return patternIds.size() >= MAX_PATTERN_COUNT
+        || patternIds.stream().allMatch(DestinationIds::isDestination);
+  }
+
+  public ServicePatterns selectDestinations() {
+    return new ServicePatterns(
+        service,
+        patternIds.stream().filter(DestinationIds::isDestination).collect(Collectors.toSet()));
   }
 }

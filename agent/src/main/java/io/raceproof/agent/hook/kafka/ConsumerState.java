@@ -131,6 +131,7 @@ final class ConsumerState {
         "CONSUME "
             + KeyPattern.inferPattern(delivered.get(0).topic())
             + (identity.group().isEmpty() ? "" : " (" + identity.group() + ")");
+    AgentRuntime.getBackend().declareConsumer(delivered.get(0).topic());
     boolean recorded =
         Tracer.startDelivery(
             endpoint,

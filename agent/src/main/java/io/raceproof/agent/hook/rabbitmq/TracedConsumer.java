@@ -84,6 +84,7 @@ final class TracedConsumer implements Consumer {
       if (!autoAck) {
         channel.addUnacknowledged(envelope.getDeliveryTag(), delivery);
       }
+      AgentRuntime.getBackend().declareConsumer(delivery.formatRoute());
       Tracer.startDelivery(
           "CONSUME " + queue,
           MessageSenders.addSender(

@@ -101,9 +101,10 @@ final class PollCall implements RedisCall {
   static void startDelivery(RedisEndpoint endpoint, RedisDelivery delivery, Redactor redactor) {
     List<RedisPoll.Message> messages = delivery.getMessages();
     if (!messages.isEmpty()) {
-      String queue = KeyPattern.inferPattern(DisplayText.escapeBytes(messages.get(0).key()));
+      String queue = DisplayText.escapeBytes(messages.get(0).key());
+      AgentRuntime.getBackend().declareConsumer(queue);
       Tracer.startDelivery(
-          "CONSUME " + queue,
+          "CONSUME " + KeyPattern.inferPattern(queue),
           endpoint.createOperation(delivery.toBytes(), Completion.REPLIED),
           delivery.getMessageLinks(),
           redactor);

@@ -101,9 +101,11 @@ public record RabbitOperation(
   }
 
   private String getTarget() {
-    if (!queues.isEmpty()) {
-      return queues.get(0);
-    }
+    return queues.isEmpty() ? formatRoute() : queues.get(0);
+  }
+
+  /** Returns the target of the message's publish. */
+  public String formatRoute() {
     return message.exchange().isEmpty()
         ? message.routingKey()
         : message.exchange() + ":" + message.routingKey();
