@@ -21,7 +21,11 @@ import java.util.stream.Stream;
 record PathWitness(Production production, Certificate certificate, RecordedRun recorded) {
   /** Returns the first difference between production's record and the suspect run, if any. */
   Optional<String> findGap() {
-    return Stream.of(streamUnrecordedSteps(), streamOmittedActions(), streamAssumedValues())
+    return Stream.of(
+            streamUnrecordedSteps(),
+            streamOmittedActions(),
+            streamOmittedRedeliveries(),
+            streamAssumedValues())
         .flatMap(Function.identity())
         .findFirst();
   }
@@ -93,6 +97,26 @@ record PathWitness(Production production, Certificate certificate, RecordedRun r
                         entry ->
                             replayed.stream().anyMatch(event -> Steps.haveSameSite(event, entry))))
         .map(action -> "only production performed " + Steps.describeEvent(action));
+  }
+
+  /** A broker delivers a message again after a crash or a rebalance, which no sandbox has. */
+  private Stream<String> streamOmittedRedeliveries() {
+    Set<String> blamedKeys = Steps.collectBlamedKeys(certificate);
+    Production replayed = production.selectTraces(certificate.suspect());
+    return replayed.events().stream()
+        .filter(Production::isRoot)
+        .flatMap(delivery -> production.listRedeliveries(delivery).stream())
+        .map(Production::getTraceId)
+        .filter(traceId -> replayed.findRoot(traceId).isEmpty())
+        .flatMap(production::streamTrace)
+        .filter(
+            event ->
+                Steps.streamResources(event, AccessType::isWrite)
+                    .anyMatch(resource -> blamedKeys.contains(resource.key())))
+        .map(
+            write ->
+                "production delivered a message again, and then performed "
+                    + Steps.describeEvent(write));
   }
 
   /** On a busy key the actors read different values, so the run can start from only one's. */

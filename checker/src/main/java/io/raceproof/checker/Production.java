@@ -86,6 +86,21 @@ record Production(List<Event> events) {
   }
 
   /**
+   * Lists the later deliveries of the message of {@code delivery} to the same consumer. Equal
+   * messages may share an id, so there are none unless the deliveries outnumber the publishes.
+   */
+  List<Event> listRedeliveries(Event delivery) {
+    List<Event> deliveries =
+        events.stream()
+            .filter(other -> isRoot(other) && other.site().equals(delivery.site()))
+            .filter(other -> !Collections.disjoint(listMessageIds(other), listMessageIds(delivery)))
+            .toList();
+    return deliveries.size() <= listPublishes(getTraceId(delivery)).size()
+        ? List.of()
+        : deliveries.stream().filter(other -> startsBefore(delivery, other)).toList();
+  }
+
+  /**
    * Whether the request that starts {@code traceId} has an id which a call or write of the trace
    * {@code causeId} may have exchanged before, and which the request of that trace lacks.
    */

@@ -131,6 +131,28 @@ final class EditableBundle {
         .set("value", Json.MAPPER.valueToTree(StoredValue.ofScalar(Bytes.ofUtf8(value))));
   }
 
+  /** Adds a copy of the recorded trace of the step at {@code index} that runs 10 s later. */
+  ObjectNode addLaterTrace(int index) {
+    JsonNode traceId = getRecordedEvent(index).at("/position/trace_id");
+    ArrayNode traces = getArray("/candidate/traces");
+    ObjectNode copy =
+        traces
+            .valueStream()
+            .filter(trace -> trace.get("trace_id").equals(traceId))
+            .findFirst()
+            .orElseThrow()
+            .deepCopy();
+    copy.put("trace_id", 99);
+    for (JsonNode position : copy.findValues("position")) {
+      ((ObjectNode) position).put("trace_id", 99);
+      for (String time : List.of("trace_start_micros", "start_micros", "end_micros")) {
+        ((ObjectNode) position).put(time, position.get(time).asLong() + 10_000_000);
+      }
+    }
+    traces.add(copy);
+    return copy;
+  }
+
   /** Moves all recorded events of {@code actor} after those of the others. */
   void delayActor(int actor) {
     delayEvents(actor, List.of("trace_start_micros", "start_micros", "end_micros"));

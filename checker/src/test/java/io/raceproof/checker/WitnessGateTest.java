@@ -139,6 +139,16 @@ class WitnessGateTest {
   }
 
   @Test
+  void rejectsMessageThatProductionDeliveredAgainToWriteTheKey() {
+    EditableBundle bundle = new EditableBundle("two-consumers");
+    ObjectNode redelivery = bundle.addLaterTrace(4);
+    bundle.assertUnwitnessed("production delivered a message again, and then performed write");
+
+    redelivery.findParents("accesses").forEach(event -> ((ObjectNode) event).putArray("accesses"));
+    bundle.assertWitnessed();
+  }
+
+  @Test
   void rejectsSeedThatNeitherActorRead() {
     setRecordedValue(1, 50);
     lostUpdate.assertWitnessed();

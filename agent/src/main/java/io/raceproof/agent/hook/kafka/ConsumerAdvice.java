@@ -9,6 +9,7 @@ import io.raceproof.agent.weave.Advice.Before;
 import io.raceproof.agent.weave.Advice.Return;
 import io.raceproof.agent.weave.Advice.This;
 import java.util.AbstractList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ import java.util.RandomAccess;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +46,12 @@ final class ConsumerAdvice {
   static void addConsumer(@This Object consumer, @Argument(0) Object settings) {
     Map<?, ?> values =
         settings instanceof ConsumerConfig config ? config.values() : (Map<?, ?>) settings;
-    ConsumerState.addConsumer(consumer, (String) values.get(ConsumerConfig.GROUP_ID_CONFIG));
+    ConsumerState.addConsumer(
+        consumer,
+        (String) values.get(ConsumerConfig.GROUP_ID_CONFIG),
+        !"false"
+            .equalsIgnoreCase(
+                String.valueOf(values.get(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG))));
   }
 
   /** In replay mode, the result comes from the sandbox. */
@@ -56,7 +63,7 @@ final class ConsumerAdvice {
     // A poll commits the offsets of records whose handlers the exit has blocked.
     AgentRuntime.getBackend().blockIfExiting();
     ConsumerState state = ConsumerState.getState(consumer);
-    state.beginPoll();
+    state.beginPoll(() -> !((KafkaConsumer<?, ?>) consumer).paused().isEmpty());
     SandboxConsumer sandboxed = SandboxConsumer.findConsumer(consumer);
     if (sandboxed == null || Tracer.isInsideEntry()) {
       return null;
@@ -106,6 +113,30 @@ final class ConsumerAdvice {
       @Argument(0) TopicPartition partition,
       @Argument(1) OffsetAndMetadata commit) {
     return seekToOffset(consumer, partition, commit.offset());
+  }
+
+  @Before(type = CONSUMER, method = "seekToBeginning", skipBody = true)
+  static @Nullable Object seekToBeginning(
+      @This Object consumer, @Argument(0) @Nullable Collection<?> partitions) {
+    if (partitions != null) {
+      ConsumerState.getState(consumer).seekToBeginning(partitions);
+    }
+    return SandboxCluster.skipInReplay();
+  }
+
+  @Before(
+      type = CONSUMER,
+      method = {"commitSync", "commitAsync"})
+  static void commitOffsets(@This Object consumer, @Arguments Object[] arguments) {
+    ConsumerState.getState(consumer)
+        .markCommitted(arguments.length == 0 || !(arguments[0] instanceof Map));
+  }
+
+  @Before(
+      type = CONSUMER,
+      method = {"close", "unsubscribe"})
+  static void leaveGroup(@This Object consumer) {
+    ConsumerState.getState(consumer).leaveGroup();
   }
 
   /** The iterators of {@code ConsumerRecords} inherit this method. */

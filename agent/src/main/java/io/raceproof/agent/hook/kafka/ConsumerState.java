@@ -13,8 +13,11 @@ import io.raceproof.stores.kafka.model.ConsumerIdentity;
 import io.raceproof.stores.kafka.model.KafkaOperation;
 import io.raceproof.stores.kafka.model.KafkaRecord;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.common.TopicPartition;
@@ -29,11 +32,23 @@ final class ConsumerState {
   private static final ThreadLocal<ConsumerState> LATEST = new ThreadLocal<>();
 
   private final ConsumerIdentity identity;
+  private final boolean commitsManually;
 
   /** A fetched record may be returned by a later poll, or discarded by a seek. */
   private final AttachmentTable<KafkaRecord> undelivered = new AttachmentTable<>(record -> {});
 
   private List<KafkaRecord> currentRecords = List.of();
+
+  /** The current delivery's records as they were fetched, and their unredacted content. */
+  private List<Fetched> currentOriginals = List.of();
+
+  private boolean listenerFailed;
+  private boolean awaitingRetry;
+
+  /** Whether a commit covers the current delivery, and whether it covers its whole poll. */
+  private boolean deliveryCommitted;
+
+  private boolean pollCommitted;
   private boolean awaitingDelivery;
   private boolean polledByApplication;
   private long pollingThreadId = -1;
@@ -41,7 +56,10 @@ final class ConsumerState {
   /** Whether application code was on the stack of that thread's first poll with records. */
   private boolean applicationThread;
 
-  private ConsumerState(@Nullable String groupId) {
+  private record Fetched(ConsumerRecord<?, ?> record, KafkaRecord serialized) {}
+
+  private ConsumerState(@Nullable String groupId, boolean commitsManually) {
+    this.commitsManually = commitsManually;
     identity =
         new ConsumerIdentity(
             ThreadLocalRandom.current().nextLong(),
@@ -49,12 +67,13 @@ final class ConsumerState {
             "");
   }
 
-  static void addConsumer(Object consumer, @Nullable String groupId) {
-    STATES.computeIfAbsent(consumer, unused -> new ConsumerState(groupId));
+  static void addConsumer(Object consumer, @Nullable String groupId, boolean autoCommit) {
+    STATES.computeIfAbsent(
+        consumer, unused -> new ConsumerState(groupId, groupId != null && !autoCommit));
   }
 
   static ConsumerState getState(Object consumer) {
-    return STATES.computeIfAbsent(consumer, unused -> new ConsumerState(null));
+    return STATES.computeIfAbsent(consumer, unused -> new ConsumerState(null, false));
   }
 
   /** Returns the state of the consumer that the calling thread's loop polled last. */
@@ -66,7 +85,19 @@ final class ConsumerState {
     return identity;
   }
 
-  void beginPoll() {
+  /**
+   * Spring retries a failed listener from memory, between the polls of a paused consumer. A sandbox
+   * cannot, so only production publishes the records again, and starts another delivery.
+   */
+  void beginPoll(BooleanSupplier isPaused) {
+    if (listenerFailed && !currentRecords.isEmpty() && isPaused.getAsBoolean()) {
+      republishRecords(record -> true);
+      currentOriginals.forEach(fetched -> addFetched(fetched.record, fetched.serialized));
+      awaitingRetry = true;
+    }
+    listenerFailed = false;
+    pollCommitted = false;
+    currentOriginals = List.of();
     if (awaitingDelivery) {
       AgentRuntime.getBackend()
           .countUnwatched("kafka", "poll outside a consumer loop or Spring listener");
@@ -105,10 +136,12 @@ final class ConsumerState {
   /** Starts one delivery of those {@code records} that have had none. */
   void startDelivery(Iterable<? extends ConsumerRecord<?, ?>> records) {
     List<KafkaRecord> delivered = new ArrayList<>(1);
+    List<Fetched> originals = new ArrayList<>(1);
     for (ConsumerRecord<?, ?> record : records) {
       KafkaRecord serialized = undelivered.removeOldestValue(record);
       if (serialized != null) {
         delivered.add(serialized);
+        originals.add(new Fetched(record, serialized));
       } else if (undelivered.claimEviction()) {
         AgentRuntime.getBackend().pauseRecording();
         Tracer.endIteration();
@@ -118,6 +151,9 @@ final class ConsumerState {
       return;
     }
     awaitingDelivery = false;
+    awaitingRetry = false;
+    listenerFailed = false;
+    deliveryCommitted = pollCommitted;
     if (!AgentRuntime.getBackend().isEnabled()) {
       currentRecords = List.of();
       Tracer.endIteration();
@@ -139,15 +175,56 @@ final class ConsumerState {
             delivery.listLinks(),
             redactor);
     currentRecords = recorded ? delivered : List.of();
+    currentOriginals = recorded ? originals : List.of();
+  }
+
+  void markListenerFailed() {
+    listenerFailed = !AgentRuntime.getBackend().isReplay();
+  }
+
+  boolean isAwaitingRetry() {
+    return awaitingRetry;
+  }
+
+  /** A commit without offsets covers the {@code wholePoll}. */
+  void markCommitted(boolean wholePoll) {
+    deliveryCommitted = true;
+    pollCommitted |= wholePoll;
+  }
+
+  /**
+   * Publishes again the uncommitted records of the current delivery, which the group's next member
+   * gets. A sandbox has no commits, so only production does.
+   */
+  void leaveGroup() {
+    if (commitsManually
+        && !deliveryCommitted
+        && findLatest() == this
+        && Tracer.isInsideIteration()
+        && !AgentRuntime.getBackend().isReplay()) {
+      republishRecords(record -> true);
+    }
+  }
+
+  /** No {@code partitions} stand for all. */
+  void seekToBeginning(Collection<?> partitions) {
+    republishRecords(
+        record -> partitions.isEmpty() || partitions.contains(Records.getPartition(record)));
   }
 
   /**
    * Publishes again each record of the current delivery that a seek to {@code offset} will repeat.
    */
   void seekTo(TopicPartition partition, long offset) {
+    republishRecords(
+        record ->
+            Records.getPartition(record).equals(partition) && record.position().offset() >= offset);
+  }
+
+  private void republishRecords(Predicate<KafkaRecord> filter) {
     List<KafkaRecord> remaining = new ArrayList<>();
     for (KafkaRecord record : currentRecords) {
-      if (Records.getPartition(record).equals(partition) && record.position().offset() >= offset) {
+      if (filter.test(record)) {
         Publish publish = new Publish(KafkaOperation.Type.SEEK, identity, record);
         publish.completeAt(record.position());
         publish.beginCommand();

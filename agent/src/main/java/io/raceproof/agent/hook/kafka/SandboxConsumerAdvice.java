@@ -145,7 +145,7 @@ final class SandboxConsumerAdvice {
 
   @Before(
       type = CONSUMER,
-      method = {"commitSync", "commitAsync()", "seekToBeginning", "seekToEnd", "enforceRebalance"},
+      method = {"commitSync", "commitAsync()", "seekToEnd", "enforceRebalance"},
       skipBody = true)
   static @Nullable Object skipRequest() {
     return SandboxCluster.skipInReplay();

@@ -32,7 +32,7 @@ public record KafkaOperation(Type type, ConsumerIdentity consumer, List<KafkaRec
     SEND,
     /**
      * A consumer seeks back to one record that it is handling, which publishes it to that consumer
-     * again.
+     * again. In production, so does a retry from memory, or leaving the group without a commit.
      */
     SEEK,
     /** A consumer has handled its records and asks for more. It has no records. */
