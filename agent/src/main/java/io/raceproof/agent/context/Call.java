@@ -41,7 +41,11 @@ public final class Call implements Joinable {
     Call call =
         new Call(
             Step.start(task.scope, task.beginOperation(true), Tracer.captureSite(task, "call")));
-    return call.reservation == null ? null : call;
+    if (call.reservation == null) {
+      return null;
+    }
+    task.scope.unfinishedWork.addCall();
+    return call;
   }
 
   /** Returns the bytes that the hook retains until {@link #finish}. */
@@ -98,6 +102,7 @@ public final class Call implements Joinable {
       long endMicros = reply == null ? Step.readClock() : repliedMicros;
       EntryMemory.releaseBytes(reservation);
       step.emitEvent(EventKind.CALL, endMicros, content);
+      step.scope().unfinishedWork.removeWork();
     }
   }
 

@@ -165,6 +165,7 @@ public final class Entry {
         (current != null && current.scope == task.scope ? current : task).detachLabel();
     respondedMicros = Step.readClock();
     task.scope.detach();
+    task.scope.unfinishedWork.noteResponse();
     if (directCaller != null) {
       ReceivedContexts.markAnswered(directCaller);
     }

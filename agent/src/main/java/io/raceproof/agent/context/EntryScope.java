@@ -26,6 +26,7 @@ final class EntryScope implements EventHold {
   final StepPath entryPath;
   final JoinTable joins;
   final EntryMemory memory;
+  final UnfinishedWork unfinishedWork = new UnfinishedWork(this);
   volatile @Nullable Task entryTask;
   volatile boolean keysListed;
 

@@ -65,6 +65,9 @@ public final class Task implements Joinable {
     this.scope = scope;
     this.clock = clock;
     scope.memory.addTask();
+    if (forkDepth > 0) {
+      scope.unfinishedWork.addTask();
+    }
     reservation =
         scope.memory.reserveBytes(this, TASK_BYTES + (long) Long.BYTES * clock.getBranch().depth());
   }
@@ -221,6 +224,9 @@ public final class Task implements Joinable {
     if (!conditional && !memoryReleased) {
       conditional = true;
       scope.memory.markTaskConditional();
+      if (forkDepth > 0) {
+        scope.unfinishedWork.removeWork();
+      }
     }
   }
 
@@ -233,6 +239,9 @@ public final class Task implements Joinable {
       memoryReleased = true;
     }
     EntryMemory.releaseBytes(reservation);
+    if (forkDepth > 0 && !conditional) {
+      scope.unfinishedWork.removeWork();
+    }
     scope.memory.removeTask(conditional, this == scope.entryTask);
   }
 
@@ -246,12 +255,17 @@ public final class Task implements Joinable {
 
   /** Emits the consumed values and makes the task joinable. Idempotent. */
   public void end() {
+    Label last;
     synchronized (this) {
       if (ended) {
         return;
       }
-      closeBranch(clock.getBranch(), clock.nextLabel());
+      last = clock.nextLabel();
+      closeBranch(clock.getBranch(), last);
       ended = true;
+    }
+    if (this == scope.entryTask) {
+      scope.unfinishedWork.endEntryTask(last);
     }
     if (deferredActions != null) {
       deferredActions.getActions().forEach(this::deferAction);

@@ -12,6 +12,7 @@ import io.raceproof.collector.peer.LookupKey;
 import io.raceproof.protocol.cluster.WindowDefect;
 import io.raceproof.protocol.cluster.WitnessOffer;
 import io.raceproof.protocol.event.Trace;
+import io.raceproof.protocol.event.WorkMarker;
 import io.raceproof.protocol.json.CompressedJson;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.MissingEvidence;
@@ -264,7 +265,10 @@ final class CandidateAssembly {
     Set<MissingEvidence> missing = new LinkedHashSet<>();
     parts.forEach(part -> missing.addAll(part.missingEvidence()));
     missing.addAll(lookupEvidence);
-    boolean open = parts.stream().anyMatch(part -> part.state() == State.OPEN);
+    boolean unfinished = traces.stream().anyMatch(WorkMarker::hasUnfinishedWork);
+    boolean open =
+        parts.stream().anyMatch(part -> part.state() == State.OPEN)
+            || (unfinished && view.coverage().throughMicros() <= getDeadlineMicros());
     boolean awaitsDelivery = awaitsDelivery(view);
     needsFinalRound = hasStaleTraces && !open && !awaitsDelivery;
     if (open || needsFinalRound) {
@@ -281,6 +285,9 @@ final class CandidateAssembly {
                 findPendingConsumer()
                     .map(service -> "a delivery that " + service + " did not handle in time"))
         .ifPresent(omissions::add);
+    if (unfinished) {
+      omissions.add("the end of a task or call that outlived the horizon");
+    }
     omissions.addAll(new LostCallers(closure).listOmissions());
     for (Trace trace : closure.listRelatedTraces()) {
       State state = trace.events().isEmpty() ? State.INCOMPLETE : judgeTrace(trace, view).state();
@@ -299,6 +306,7 @@ final class CandidateAssembly {
 
       return null;
     }
+    traces.replaceAll(WorkMarker::removeMarkers);
     traces.removeIf(trace -> trace.events().isEmpty());
     return RelayedRequests.orderCandidate(
         new Candidate(

@@ -31,6 +31,7 @@ import io.raceproof.protocol.event.MessageLink;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.event.Protocol;
+import io.raceproof.protocol.event.WorkMarker;
 import io.raceproof.protocol.json.CompressedJson;
 import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.Candidate;
@@ -162,6 +163,33 @@ class WaitingAssemblyTest implements Scheduler, Lookups, Worker, CandidateSink {
   }
 
   @Test
+  void candidateWaitsForTheWorkThatOutlivesItsEntry() {
+    List<Event> events = new ArrayList<>(List.of(createEntry(1), createMarker(WorkMarker.BEGIN)));
+    traces = traceId -> events;
+    addAssembly(1, START_MICROS);
+    runFor(20 * SECOND);
+    assertThat(stored).isEmpty();
+
+    events.add(createCommand(1, 1, nowMicros, List.of()));
+    events.add(createMarker(WorkMarker.END));
+    runFor(8 * SECOND);
+
+    assertThat(getStoredCandidate().traces().get(0).events())
+        .map(Event::kind)
+        .containsExactly(EventKind.ENTRY, EventKind.COMMAND);
+    assertThat(getStoredCandidate().omissions()).isEmpty();
+  }
+
+  @Test
+  void workThatNeverEndsIsAnOmission() {
+    traces = traceId -> List.of(createEntry(1), createMarker(WorkMarker.BEGIN));
+    addAssembly(1, START_MICROS);
+    runFor((CollectorSettings.DEFAULT.horizon().toSeconds() + 10) * SECOND);
+
+    assertThat(getStoredCandidate().omissions()).hasSize(1);
+  }
+
+  @Test
   void requestThatGoesOnPastTheHorizonIsIncomplete() {
     traces =
         traceId -> List.of(createCommand(traceId, (int) (nowMicros / 1000), nowMicros, List.of()));
@@ -262,6 +290,16 @@ class WaitingAssemblyTest implements Scheduler, Lookups, Worker, CandidateSink {
         new CandidateAssembly(
             new WitnessOffer(witness, true, 1), CollectorSettings.DEFAULT, consumers),
         0);
+  }
+
+  private Event createMarker(WorkMarker marker) {
+    boolean begins = marker == WorkMarker.BEGIN;
+    long micros = begins ? START_MICROS : nowMicros;
+    return new TraceBuilder(1, START_MICROS, "reserve")
+        .createMessage(
+            EventKind.VALUES,
+            new TraceBuilder.Step(ORIGIN, Label.of(9, begins ? 1 : 2), micros, micros))
+        .withOperation(marker.toOperation());
   }
 
   private static Event createEntry(long traceId) {
