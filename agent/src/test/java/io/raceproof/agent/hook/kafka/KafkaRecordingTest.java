@@ -15,7 +15,6 @@ import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.redaction.Redactor;
 import io.raceproof.stores.kafka.model.KafkaOperation;
-import io.raceproof.stores.kafka.model.KafkaOperation.Type;
 import io.raceproof.stores.kafka.model.KafkaRecord;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,7 +50,9 @@ class KafkaRecordingTest implements Backend {
           state.startDelivery(List.of(record));
         });
 
-    assertThat(listOperationTypes()).containsExactly(Type.SEEK, Type.DELIVERY, Type.DELIVERY);
+    assertThat(listOperationTypes())
+        .containsExactly(
+            KafkaOperation.Type.SEEK, KafkaOperation.Type.DELIVERY, KafkaOperation.Type.DELIVERY);
     assertThat(destinations).containsOnly("orders");
   }
 
@@ -67,7 +68,7 @@ class KafkaRecordingTest implements Backend {
           state.beginPoll(() -> paused);
         });
 
-    assertThat(listOperationTypes()).containsExactly(Type.DELIVERY);
+    assertThat(listOperationTypes()).containsExactly(KafkaOperation.Type.DELIVERY);
   }
 
   @ParameterizedTest
@@ -83,7 +84,7 @@ class KafkaRecordingTest implements Backend {
           state.leaveGroup();
         });
 
-    assertThat(listOperationTypes().contains(Type.SEEK)).isEqualTo(expected);
+    assertThat(listOperationTypes().contains(KafkaOperation.Type.SEEK)).isEqualTo(expected);
   }
 
   private void deliverRecord(boolean autoCommit, Consumer<ConsumerState> handler) {
@@ -98,7 +99,7 @@ class KafkaRecordingTest implements Backend {
     }
   }
 
-  private List<Type> listOperationTypes() {
+  private List<KafkaOperation.Type> listOperationTypes() {
     return events.stream()
         .map(Event::operation)
         .filter(operation -> operation.protocol() == Protocol.KAFKA)
