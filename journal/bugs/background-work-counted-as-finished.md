@@ -9,4 +9,4 @@
   A longer fixed wait would have delayed every report.
 - **Tests:** `UnfinishedWorkTest` and `WaitingAssemblyTest`.
 - **Cost:** two small events for each request that leaves such work behind. A task that an executor discards makes its candidate wait 60 s.
-- **Still unknown:** a timer that has not fired, because most are timeouts that get cancelled, and work in the entry's own task after its event.
+- **Still unknown:** a timer that has not fired, because most are timeouts that get cancelled, an element of an in-process queue from which no worker has taken one yet, and work in the entry's own task after its event.

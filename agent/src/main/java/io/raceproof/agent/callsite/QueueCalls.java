@@ -186,7 +186,12 @@ public final class QueueCalls {
       if (task == null) {
         return null;
       }
-      return HAND_OFFS.addTask(queue, element, task);
+      HandOffs table = HAND_OFFS.addTask(queue, element, task);
+      if (!table.hasOtherTaker()) {
+        // The queue may be a buffer that no worker drains.
+        task.stopAwaiting();
+      }
+      return table;
     } catch (RuntimeException | Error failure) {
       AgentRuntime.getBackend().reportFailure("jdk-concurrent", failure);
       return null;

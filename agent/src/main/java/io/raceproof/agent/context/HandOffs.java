@@ -39,7 +39,7 @@ public final class HandOffs {
   }
 
   /** Whether the latest {@link #take} was another thread's. */
-  boolean hasOtherTaker() {
+  public boolean hasOtherTaker() {
     long threadId = takerThreadId;
     return threadId != 0 && threadId != Thread.currentThread().getId();
   }

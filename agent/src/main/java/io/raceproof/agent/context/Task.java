@@ -41,6 +41,7 @@ public final class Task implements Joinable {
   private @Nullable ConsumedValues values;
   private @Nullable DeferredActions deferredActions;
   private boolean conditional;
+  private boolean awaited;
   private boolean memoryReleased;
   private volatile boolean hasOperations;
 
@@ -65,7 +66,8 @@ public final class Task implements Joinable {
     this.scope = scope;
     this.clock = clock;
     scope.memory.addTask();
-    if (forkDepth > 0) {
+    awaited = forkDepth > 0;
+    if (awaited) {
       scope.unfinishedWork.addTask();
     }
     reservation =
@@ -224,9 +226,15 @@ public final class Task implements Joinable {
     if (!conditional && !memoryReleased) {
       conditional = true;
       scope.memory.markTaskConditional();
-      if (forkDepth > 0) {
-        scope.unfinishedWork.removeWork();
-      }
+      stopAwaiting();
+    }
+  }
+
+  /** Lets no candidate wait for the end of this task. Idempotent. */
+  public synchronized void stopAwaiting() {
+    if (awaited) {
+      awaited = false;
+      scope.unfinishedWork.removeWork();
     }
   }
 
@@ -237,11 +245,9 @@ public final class Task implements Joinable {
         return;
       }
       memoryReleased = true;
+      stopAwaiting();
     }
     EntryMemory.releaseBytes(reservation);
-    if (forkDepth > 0 && !conditional) {
-      scope.unfinishedWork.removeWork();
-    }
     scope.memory.removeTask(conditional, this == scope.entryTask);
   }
 
