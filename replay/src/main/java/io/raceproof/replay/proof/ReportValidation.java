@@ -1,6 +1,8 @@
 package io.raceproof.replay.proof;
 
 import io.raceproof.oracle.Judgment;
+import io.raceproof.protocol.event.Access;
+import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.finding.Certificate;
@@ -129,7 +131,11 @@ record ReportValidation(
       requireNoDoubt(references.addRun(order, orders));
     }
     Schedule schedule =
-        Schedule.ofStepOrder(race.result().operations(), race.schedule().actorOrder());
+        Schedule.ofStepOrder(
+            race.result().operations().stream()
+                .filter(step -> isOrderRelevant(step.event(), context.plan()))
+                .toList(),
+            race.schedule().actorOrder());
     ReproducedRace whole =
         new ReproducedRace(context.plan(), reuse, schedule, runner.execute(schedule), race.limit());
     if (reuse == ProcessReuse.WARM) {
@@ -144,6 +150,20 @@ record ReportValidation(
     return whole.result().feasible() && repeatsProof(judgment)
         ? checkStubs(whole)
         : new Veto("with all services of the requests running, " + describeJudgment(judgment));
+  }
+
+  /**
+   * Whether a segment may end at {@code operation}. An added service may fill a cache, so that the
+   * steps after a miss never occur, or change the turn at which a parallel branch makes its call.
+   */
+  private static boolean isOrderRelevant(Event operation, ReplayPlan plan) {
+    return plan.isCounted(operation)
+        && (operation.kind() == EventKind.CALL
+            ? !plan.liveSet().isForwarded(operation)
+            : operation.accesses().isEmpty()
+                || !operation.accesses().stream()
+                    .map(Access::resource)
+                    .allMatch(plan::ignoresOrderOf));
   }
 
   /**
