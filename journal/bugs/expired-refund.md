@@ -13,7 +13,7 @@
   | The assembling collector searches later | It lacks the parsers for reply ids, and its crash loses the search |
   | The leader searches in time, and stores the routes | Chosen, together with the first |
 
-- **Fix:** Collectors state which receive times their logs cover. A search continues the previous one, and records a gap if the logs have passed it. The leader searches for each anomalous candidate that is still queued or kept after 65 s, and a worker gets that result with its job.
+- **Fix:** Collectors state which receive times their logs cover. A search continues the previous one, and records a gap if the logs have passed it. The leader searches for each anomalous candidate that is still queued or kept after 65 s, and for up to 256 possible workflows, whose omission had cost the report of `ferrydeck`, and a worker gets that result with its job.
   The second replay waits until every live emitter has sealed `max_staleness`, or a possible offset has appeared. It goes by the cluster's time.
 - **Cost:** One background thread on the leader decodes at most ten candidates per second. Past that rate, or 10,000 searches, an offset is unknown and the finding an anomaly until the race recurs.
 - **Open:** A refund inside a declared gap is not seen, and the report stays: withdrawing on any emitter's gap would withdraw nearly every report in a large fleet. Calls to an instrumented callee are still sought in only 512 batches.

@@ -20,6 +20,9 @@ import java.util.stream.Collectors;
 public final class LaterCallTable {
   private static final int MAX_ENTRY_COUNT = 10_000;
 
+  /** Candidates without an anomaly are many, and must leave the others their searches. */
+  private static final int MAX_COUNT_WITHOUT_ANOMALY = 256;
+
   private final Map<String, Search> pending = new LinkedHashMap<>();
   private final Map<String, List<LaterCalls>> results = new LinkedHashMap<>();
 
@@ -57,6 +60,23 @@ public final class LaterCallTable {
 
   public List<LaterCalls> getResults(String occurrenceId) {
     return results.getOrDefault(occurrenceId, List.of());
+  }
+
+  /**
+   * Adds a search if production's record may show a race of {@code job}. A workflow's shows only in
+   * the related traces, which hold its checks.
+   */
+  void addSearchIfSuspicious(Job job) {
+    if (!job.hints().likelyHarmless()
+        && (job.witnessClass().isAnomalous()
+            || (!job.witness().relatedTraceIds().isEmpty()
+                && pending.size() < MAX_COUNT_WITHOUT_ANOMALY))) {
+      addSearch(job);
+    }
+  }
+
+  void removeSearch(Job job) {
+    pending.remove(getOccurrenceId(job.witness()));
   }
 
   void addSearch(Job job) {

@@ -93,8 +93,8 @@ final class ReplayTransitions {
             history.getClassHistory(witness).isUntested());
 
     jobs.addJob(job);
-    if (laterCalls != null && witnessClass.isAnomalous() && !job.hints().likelyHarmless()) {
-      laterCalls.addSearch(job);
+    if (laterCalls != null) {
+      laterCalls.addSearchIfSuspicious(job);
     }
     history.clearIncomplete(witness);
     evictSignatures(command.at());
@@ -186,6 +186,9 @@ final class ReplayTransitions {
       return;
     }
     SignatureHistory history = signatures.findHistory(job.groupId()).orElseThrow();
+    if (laterCalls != null && command.verdict() instanceof Verdict.Refuted) {
+      laterCalls.removeSearch(job);
+    }
     for (Report report : finishRechecks(job)) {
       if (command.verdict() instanceof Verdict.Benign benign) {
         report.retractAsRepaired(job.witness(), benign.reason());

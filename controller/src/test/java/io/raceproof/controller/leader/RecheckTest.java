@@ -22,9 +22,11 @@ import io.raceproof.protocol.finding.Finding;
 import io.raceproof.protocol.finding.FindingState;
 import io.raceproof.protocol.finding.ProofKind;
 import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.ConsultedReaders;
 import io.raceproof.protocol.witness.KeyTemplate;
 import io.raceproof.protocol.witness.ReaderSite;
+import io.raceproof.protocol.witness.Witness;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -102,6 +104,26 @@ class RecheckTest {
     assertThat(leaseAfter(300).laterCalls()).isEqualTo(found);
     assertThat(searchTimes).hasSize(1);
     assertThat(searchTimes.get(0)).isBetween(raceAt.plusSeconds(60), raceAt.plusSeconds(70));
+  }
+
+  @Test
+  void queuedWorkflowGetsItsLaterCallsToo() throws IOException {
+    List<LaterCalls> found = List.of(new LaterCalls(1, 0, List.of(), 0, false, true));
+    leader.searcher = (candidate, maxStaleness, known, complete) -> found;
+    Witness base = Samples.createAnomalyAt(1, leader.now);
+    leader.submitWitness(
+        new Witness(
+            base.signature(),
+            base.classId(),
+            Anomaly.NONE,
+            base.keyHash(),
+            base.first(),
+            base.second(),
+            List.of(77L),
+            base.startMicros(),
+            base.endMicros()));
+
+    assertThat(leaseAfter(300).laterCalls()).isEqualTo(found);
   }
 
   @Test
