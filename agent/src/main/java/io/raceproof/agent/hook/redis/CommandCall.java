@@ -22,6 +22,7 @@ import io.raceproof.redaction.redis.OverwrittenValues;
 import io.raceproof.redaction.redis.RedisRedaction;
 import io.raceproof.stores.redis.model.CommandTable;
 import io.raceproof.stores.redis.model.KeyEffect;
+import io.raceproof.stores.redis.model.PreImageProbe;
 import io.raceproof.stores.redis.model.PreImageValues;
 import io.raceproof.stores.redis.model.RedisClassifier;
 import io.raceproof.stores.redis.model.RedisCommand;
@@ -42,6 +43,7 @@ import org.jspecify.annotations.Nullable;
  * reply, which are redacted only when its event is built.
  */
 final class CommandCall implements RedisCall, ContentSource {
+  private static final long ABSENT_KEY_TTL = -2;
 
   /**
    * The probe of each task's discarded call. A client repeats such a command from an event loop,
@@ -65,6 +67,9 @@ final class CommandCall implements RedisCall, ContentSource {
   // A probe sets these before the command is sent.
   private RedisValue preImage = RedisValue.Nil.INSTANCE;
   private long probedTtlMillis;
+
+  /** Replaces a probe that the command could not wait for. It may run after the command. */
+  private @Nullable SentProbe asyncTtlProbe;
 
   private @Nullable RedisValue reply;
   private Completion completion = Completion.PENDING;
@@ -172,10 +177,14 @@ final class CommandCall implements RedisCall, ContentSource {
   private void runProbe(ProbeRoute route, RedisCommand command) {
     AnsweredProbe earlier = DISCARDED_PROBES.remove(step.getTask());
     RedisCommand probe = PreImageSampler.sampleProbe(endpoint, site, command);
-    if (probe == null || PipelinedCalls.mayChangeKeys(listKeys())) {
+    if (probe == null) {
       return;
     }
     ProbeConnection connection = ProbeConnection.getOrOpen(route);
+    if (PipelinedCalls.mayChangeKeys(listKeys())) {
+      submitTtlProbe(connection, command);
+      return;
+    }
     RedisValue probeReply = connection == null ? null : connection.executeCommand(probe);
     if (probeReply == null
         && earlier != null
@@ -186,6 +195,28 @@ final class CommandCall implements RedisCall, ContentSource {
     if (probeReply != null) {
       answeredProbe = new AnsweredProbe(endpoint, probe, probeReply);
       completeProbe(probeReply);
+    } else {
+      submitTtlProbe(connection, command);
+    }
+  }
+
+  private void submitTtlProbe(@Nullable ProbeConnection connection, RedisCommand command) {
+    RedisCommand query = PreImageProbe.createTtlProbe(command);
+    if (connection != null && query != null) {
+      Probe probe = new Probe(query, unused -> {});
+      asyncTtlProbe = new SentProbe(connection, probe);
+      connection.submitProbe(probe);
+    }
+  }
+
+  /** An absent key shows nothing, because the command or a later one may have deleted it. */
+  private void collectTtlProbe() {
+    SentProbe sent = asyncTtlProbe;
+    RedisValue probeReply =
+        sent != null && sent.connection().awaitProbe(sent.probe()) ? sent.probe().getReply() : null;
+    if (probeReply instanceof RedisValue.ErrorReply
+        || (probeReply instanceof RedisValue.Int && probeReply.asLong() != ABSENT_KEY_TTL)) {
+      completeProbe(probeReply);
     }
   }
 
@@ -194,7 +225,6 @@ final class CommandCall implements RedisCall, ContentSource {
       PreImageSampler.reportRefusal(endpoint, error);
     } else if (probeReply instanceof RedisValue.Int) {
       probedTtlMillis = probeReply.asLong();
-
     } else {
       preImage = copyValue(probeReply);
     }
@@ -242,6 +272,7 @@ final class CommandCall implements RedisCall, ContentSource {
       storeUnknown = server.isProvisional();
       store = endpoint.getStore();
     }
+    collectTtlProbe();
     RedisRedaction redaction = ScriptCache.createRedaction(redactor);
     RedisRequest redactedRequest = redaction.redactRequest(request);
     RedisValue redactedReply = reply == null ? null : redaction.redactReply(redactedRequest, reply);

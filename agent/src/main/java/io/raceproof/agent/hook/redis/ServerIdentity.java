@@ -69,8 +69,6 @@ final class ServerIdentity {
   /** Whether a probe has shown that the server tells this process no id. */
   private volatile boolean nameless;
 
-  private record SentProbe(ProbeConnection connection, Probe probe) {}
-
   private ServerIdentity(String address) {
     this.address = address;
     name = address;
@@ -131,7 +129,7 @@ final class ServerIdentity {
 
   boolean isProbing() {
     SentProbe sent = latestProbe;
-    return sent != null && !sent.probe.isDone();
+    return sent != null && !sent.probe().isDone();
   }
 
   /** Whether the name is the address, although other processes probably know an id. */
@@ -148,8 +146,8 @@ final class ServerIdentity {
     }
     try {
       var unused =
-          sent.probe.awaitEnd(
-              TimeUnit.NANOSECONDS.toMillis(firstNameDeadlineNanos - System.nanoTime()));
+          sent.probe()
+              .awaitEnd(TimeUnit.NANOSECONDS.toMillis(firstNameDeadlineNanos - System.nanoTime()));
     } catch (InterruptedException interruption) {
       Thread.currentThread().interrupt();
     }
@@ -159,7 +157,7 @@ final class ServerIdentity {
   private void awaitProbe() {
     SentProbe sent = latestProbe;
     if (sent != null) {
-      sent.connection.awaitProbe(sent.probe);
+      sent.connection().awaitProbe(sent.probe());
     }
   }
 

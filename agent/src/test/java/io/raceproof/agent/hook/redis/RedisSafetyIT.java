@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.example.redis.CodecApp;
+import com.example.redis.EventLoopApp;
 import com.example.redis.ScriptAndQueueApp;
 import io.raceproof.agent.testing.InstrumentedJvm;
 import io.raceproof.agent.testing.RedisProcess;
@@ -100,6 +101,27 @@ class RedisSafetyIT {
         .map(event -> RedisSeedHints.fromBytes(event.operation().seedHints()).preImage())
         .map(RedisText::describeValue)
         .contains("[[stock, string, -1, 1, 1, [5]]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commandOfAnEventLoopHasTheTtlOfItsKey(boolean expires) throws IOException {
+    client.set("stock", "5");
+    if (expires) {
+      client.expire("stock", 3600);
+    }
+    try (InstrumentedJvm jvm = InstrumentedJvm.start(EventLoopApp.class, redis.getUri() + "/2")) {
+      assertThat(listKnownTtls(jvm.waitForEvents(events -> !listKnownTtls(events).isEmpty())))
+          .allMatch(ttlMillis -> (ttlMillis > 0) == expires);
+    }
+  }
+
+  private static List<Long> listKnownTtls(List<Event> events) {
+    return events.stream()
+        .filter(event -> event.kind() == EventKind.COMMAND)
+        .map(event -> RedisSeedHints.fromBytes(event.operation().seedHints()).ttlMillis())
+        .filter(ttlMillis -> ttlMillis != RedisSeedHints.UNKNOWN_TTL)
+        .toList();
   }
 
   @Test
