@@ -1,7 +1,7 @@
 # Journal
 
 Each entry records one design decision or measurement: the problem, the options with their numbers, and what failed. Entries are not updated when the product changes, so
-[the manual](../README.md#manual) is the reference. [`bugs/`](bugs) has a short note on each fixed or open bug. Every tester and reviewer that an entry names is a model.
+[the manual](../README.md#manual) is the reference. [`bugs/`](bugs) has a short note on each fixed or open bug, and [one table](bug-status.md) has the state of every known bug. Every tester and reviewer that an entry names is a model.
 
 ## Recording
 
@@ -28,6 +28,7 @@ Each entry records one design decision or measurement: the problem, the options 
 - [The JDBC hook](sql-hook.md)
 - [SQL rows and predicates as resources](sql-resources.md)
 - [The identity of a store](store-identity.md)
+- [The agent's own I/O and locks](agent-own-io.md)
 
 ## Privacy
 
@@ -35,6 +36,7 @@ Each entry records one design decision or measurement: the problem, the options 
 - [Faster redaction with the same results](redaction-speed.md)
 - [Tokens in the request that issues them](issued-tokens.md)
 - [Secrets that a slow request reveals late](event-outlines.md)
+- [Bodies that redaction could not read](unread-content.md)
 - [Minimizing what leaves the cluster](minimization.md)
 
 ## Collectors and analysis
@@ -54,6 +56,9 @@ Each entry records one design decision or measurement: the problem, the options 
 - [Reader examples](reader-examples.md)
 - [Collector cost](collector-performance.md)
 - [Shard layout and the collector's threads](shard-layout.md)
+- [A hot row with many callers](hot-row.md)
+- [A backlog of the analysis](analysis-backlog.md)
+- [Knowing that a message has a consumer](known-consumers.md)
 
 ## Controller
 
@@ -64,6 +69,8 @@ Each entry records one design decision or measurement: the problem, the options 
 - [Sampling callers, and slots for new anomalies](caller-sampling.md)
 - [Kept candidates and report variants](kept-candidates.md)
 - [Anomalies and decisions](decisions.md)
+- [An overloaded leader](leader-overload.md)
+- [The identity of a cluster's history](cluster-history.md)
 
 ## Sandbox and replay
 
@@ -88,6 +95,9 @@ Each entry records one design decision or measurement: the problem, the options 
 - [Races inside deep checkouts](deep-checkouts.md)
 - [Slicing deep checkouts](slicing.md)
 - [Counters whose results are used](counter-results.md)
+- [Validating a proof with every service live](whole-run-validation.md)
+- [Pinned builds](pinned-builds.md)
+- [Guessing a token's word in a rerun](token-guesses.md)
 
 ## Verdicts
 
@@ -95,6 +105,7 @@ Each entry records one design decision or measurement: the problem, the options 
 - [Approximate numbers](approximate-numbers.md)
 - [A repair job that could not be tested](untested-repairs.md)
 - [Stubs that depend on the order](order-dependent-stubs.md)
+- [Deciding a reaction from branches](contention-branches.md)
 - [The witness gate](witnessed-gate.md)
 - [Which serial orders are references](reference-orders.md)
 - [Checking a proof independently](checker.md)
@@ -145,3 +156,4 @@ Each entry records one design decision or measurement: the problem, the options 
 - [One pool for all tests](test-pool.md)
 - [One script starts every store](store-script.md)
 - [Known bugs without an entry of their own](remaining-rows.md)
+- [The state of every known bug](bug-status.md)

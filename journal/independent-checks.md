@@ -14,7 +14,7 @@ and a Redis service written for the check. The builds were affbc9f4, 83bc6ad3 an
 | An accepted lost view count, then lost credits in the same code | **Hidden.** Fixed, see below |
 | Tokens, codes and words of 12 or more letters that a response names after 7 to 130 s | No copy in the nodes' files, with zstd and gzip frames decompressed. The search did not decode base64 |
 | Words of 10 and 11 letters, also in a fast request | **In clear.** Fixed, see below |
-| A number of 5 digits | **In clear.** Listed in the [limits](../docs/limits.md) |
+| A number of 5 digits | **In clear.** Listed in the [known bugs](bug-status.md) |
 | Lost updates in requests of 7, 12 and 65 s, with balances up to 7,500,000 | All four were reported. One of 65 s is first `incomplete`, with the advice to check the collectors |
 | A lost update across a hop that forwards only W3C headers | Reported |
 | A hop that forwards nothing | `inconclusive`, and `status` named the hop |
@@ -108,7 +108,7 @@ Each fix was checked with the original reproduction.
 | A preview's web page answered 500, and `show` exited with 3. Only its JSON could be read | Both render |
 | A preview whose worker died, and whose service was then fixed, was posted and stayed `confirmed` | `inconclusive` and not posted. With the old build restored, it was proven and posted once |
 
-These remain, and are in [the limits](../docs/limits.md). Each was measured once.
+These remain, and are in [the known bugs](bug-status.md). Each was measured once.
 
 | Work of one request | Bare | With the agent |
 |---|---|---|

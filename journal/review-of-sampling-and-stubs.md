@@ -18,7 +18,7 @@ In each flow, two requests take the last unit, and an `INCR` then admits one of 
 | `deepstoredstatus`, `localstoredstatus` | Only the status that one line stores, `confirmed` or `rejected` | **Report** | Not changed |
 
 An empty cell was not rerun in this review. The first five reports came from reading what `ResponseShapes` blanks, and then asking which two different replies that makes equal. The last two need no slice: "no request reacts" compares code sites, and not the values that they write.
-They are [open](../docs/limits.md#correct-code-can-be-reported). By reading, the fix still takes two codes of eight or more hexadecimal characters, such as `A0000001`, or two decimals for one decision.
+They are [open](bug-status.md). By reading, the fix still takes two codes of eight or more hexadecimal characters, such as `A0000001`, or two decimals for one decision.
 
 - **Wrong guess:** The first try used three services, where the sibling ran anyway, and gave only anomalies or `inconclusive`. The fault needs a deep checkout.
 - **Read too early:** The first verdict on `deepechoflag` and `deepechorank` was the right anomaly, and the report came from a later occurrence. A case is right only once its queue is empty.

@@ -312,7 +312,7 @@ public class GrpcFlows {
       Metadata headers = new Metadata();
       DynamicMessage entry =
           switch (id) {
-            case "marker" -> createEntry("value", secret);
+            case "marker" -> createEntry("name", secret);
             case "named", "description" -> createEntry("access_token", secret);
             case "newerfield" -> createEntry("password", secret);
             case "wrapper" -> createEntry("secret", StringValue.of(secret));

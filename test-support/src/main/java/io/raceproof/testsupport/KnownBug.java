@@ -14,6 +14,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 @Retention(RetentionPolicy.RUNTIME)
 @ExpectedToFail(withExceptions = AssertionError.class)
 public @interface KnownBug {
-  /** The id in docs/limits.md. */
+  /** The id in the README's known issues. */
   String value();
 }

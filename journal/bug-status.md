@@ -1,0 +1,462 @@
+# The state of every known bug
+
+The table has the bugs that were known at `16e159c7`, and all that were found in it or in its fixes afterwards. Every tester and reviewer is a model.
+**The ids are this table's own.** Files in [`bugs/`](bugs) and the rows of [an earlier list](remaining-rows.md) use some of the same ids for other bugs.
+
+| State | Meaning | Rows |
+|---|---|---|
+| Fixed | The named test guards the fix | 119 |
+| Open | The named test or case is expected to fail, and a named command has shown the bug. A bug that is partly fixed is open, with what remains | 266 |
+| No possible fix | A journal entry shows that | 0 |
+| Scope | A [limit](../docs/limits.md) that breaks no promise | 10 |
+
+169 open rows have no failing test, case or command. Some rows are duplicates, and the README's [known issues](../README.md#known-issues) merge them.
+
+| Ids | Origin |
+|---|---|
+| L, F, C, M, H, S | Known before: lost data, false reports, wrong clearances, missed races, harm to a service, and leaks |
+| X, T, U, N, W | Known before: collapses, late reports, undecided races, wrong counts, and weakened tests or unexplained failures |
+| An area and a number | A tester's find |
+| review | A review of the design, by reading |
+| fixes | Found while fixing, mostly by reading: narrower forms of a fixed bug, and costs of its fix |
+
+A name with a slash is a group of [`cases/run-groups`](../cases/README.md), and a name in parentheses after a test is its `@KnownBug` mark.
+The harness of leader-1 and leader-2 is not in the repository, so only their unit tests can be run. The peak needs many machines, and the ui finds were made in a browser without a script.
+The flows of incidents-4 and incidents-5 were kept back as unseen checks.
+
+## Bugs
+
+| Id | Bug | State | Test or case | Journal, and what remains |
+|---|---|---|---|---|
+| L1 | Without `--zone`, a zone's loss can lose acknowledged batches | Open | None | |
+| L2 | A second disk is lost before the first one's batches are copied again | Scope | None | The promise covers one collector or one zone |
+| L3 | Both copies of a batch are unreachable for over an hour, so its races get no verdict | Open | None | |
+| L4 | A restore of all controllers, or `nodes recover --accept-data-loss`, loses later decisions and findings | Scope | None | The operator chooses that loss |
+| L5 | A fast-growing log is scrubbed only in part, and Raft files only through the page cache | Open | None | |
+| L6 | A killed emitter's unacknowledged events are lost | Scope | `bin/fault-test --faults kill_emitter` checks that the loss is declared | Only acknowledged events are promised |
+| L7 | On saturated CPUs, restarts make the fleet sample or drop events | Scope | None | The gaps are declared, as promised for overload |
+| F1 | Correct code is reported if a caller above the slice stores the loser's status | Fixed | `SlicedCheckoutIT.safeguardOutsideTheSlicePreventsAReport`, `sliced/deep-stored-status` | [stubs-decide-a-proof](bugs/stubs-decide-a-proof.md) |
+| F2 | Correct code is reported if the loser's stored status is a number or inside a document | Open | None | Fixed for the service's own branches (`RefusalByBranchTest`, [refusal-guessed-from-text](bugs/refusal-guessed-from-text.md)). Remains if a library, a script or SQL chooses the status, and the checker still accepts such a claim |
+| F3 | A correct deep checkout is reported if acceptance and refusal differ only in a decimal or a hexadecimal code | Fixed | `SlicedCheckoutIT.safeguardOutsideTheSlicePreventsAReport` | [stubs-decide-a-proof](bugs/stubs-decide-a-proof.md). These two forms have no case of their own |
+| F4 | A correct flow is reported if a sibling's duplicate check looks like a cache | Fixed | `SlicedCheckoutIT.safeguardOutsideTheSlicePreventsAReport` | [stubs-decide-a-proof](bugs/stubs-decide-a-proof.md) |
+| F5 | Ordered requests are reported behind a hop that drops the context | Open | None | |
+| F6 | An oversell is reported if a hop hides a refusal that no recording shows | Open | None | [stubs-decide-a-proof](bugs/stubs-decide-a-proof.md). Now also behind a hop that wraps the reply in one JSON field |
+| F7 | Races that their owner accepts, such as a soft budget or quota, are reported | Open | None | |
+| F8 | A correct saturating counter is reported as an oversell | Open | None | [saturating-counter](bugs/saturating-counter.md) |
+| F9 | A `business` key whose last write rightly wins is reported | Open | `creativerotation` of corpus set 8, with every key `business` | |
+| F10 | Blind sets 7 and 8 had false reports at the first try | Open | None | Those flows were then used for fixes, and no unseen set has run since |
+| F11 | Under `reporting: likely`, or after the decision `bug`, a `predicted` race is reported despite a safeguard outside the sandbox | Open | `corpus/verify --set 7` and `--set 8`, with `reporting: likely` | |
+| F12 | Windows do not wait for an emitter that never connected or was wrongly retired | Open | `EmitterLifecycleTest` (`P5`) | |
+| F13 | With two collectors stopped, replays lack their readers, so a repaired race is reported | Open | None | |
+| F14 | A refund through an instrumented callee is sought in only 512 batches | Open | None | [expired-refund](bugs/expired-refund.md) |
+| F15 | An unrecorded value that switches a safeguard on is only sampled | Open | None | [W12](bugs/W12.md) |
+| F16 | Midnight between two runs on a database's clock looks like a difference | Open | None | |
+| F17 | A replay can reverse two writes that an outside relay ordered | Open | None | Did not recur on one machine |
+| F18 | A value that a process caches at its start is not masked as noise | Open | None | Did not recur in one run |
+| F19 | A leader that resumes after a pause posts a report again under another delivery id | Open | `bin/fault-test --scenario zone_outages --collectors 6 --depth 15 --decisions` showed it once | |
+| C1 | A race or a wrong fix is cleared if its threshold is in SQL, a script or a library | Open | None | |
+| C2 | A slice clears a race with a deciding counter as a stub | Open | None | Fixed if production showed an anomaly on a coupled key (`SliceSearchTest`, [slice-clears-what-it-omits](bugs/slice-clears-what-it-omits.md)). Remains otherwise |
+| C3 | Clock uncertainty lets a harmless occurrence refute a race | Open | `open/saturated-cpus` | [uncertain-overlap](bugs/uncertain-overlap.md) |
+| C4 | Behind a backlog, a race that only a new caller makes harmful is `shed` | Open | None | Its signature is now `incomplete` instead of `refuted` (`UntestedClassTest`, [refuted-with-untested-classes](bugs/refuted-with-untested-classes.md)). The race is still not replayed |
+| C5 | A race is `refuted` if it needs a schedule that the search omits | Open | None | [further-actors](bugs/further-actors.md) |
+| C6 | A wrong fix is `fixed` if library code tests the Redis value that turns it off | Open | `multivalue` and `entityhash` of `cases/verdicts` | [kill-switch](bugs/kill-switch.md) |
+| C7 | A wrong fix is `fixed` if its lock's name is a digest of a per-instance setting | Open | None | |
+| C8 | Reversed `POST` calls to a third party are `refuted` if they carry a computed value | Open | None | [reversed-calls](bugs/reversed-calls.md) |
+| C9 | A race with a webhook is `refuted` if no id shows the webhook's cause | Open | None | |
+| C10 | A race whose read and write are separate requests behind a hop that drops the context is `refuted` | Open | None | |
+| C11 | A candidate is judged without a silent second consumer, or a branch that has left the log | Open | None | |
+| C12 | A decision also covers keys and fields that differ in a word of the request | Open | None | [gateway-outcome](bugs/gateway-outcome.md) |
+| C13 | A long workflow, or one whose requests share only a login, is not joined | Open | None | [W16](bugs/W16.md) |
+| C14 | A handler's work after its response counts as before its caller's next step | Open | None | [W22](bugs/W22.md) |
+| C15 | At the first try, 2 of 47 blind bugs and 2 of 38 races of public applications were `refuted` | Open | None | The first two are anomalies now, and no unseen set has run since |
+| M1 | An access that a slow request holds back misses its partner in a small heap | Open | None | |
+| M2 | One occurrence by a second caller may never be sampled | Open | None | [misses-7](bugs/misses-7.md) |
+| M3 | At full size, harmless conflicts fill the sandboxes, and classes expire without a replay | Open | `bin/scale` | |
+| M4 | A race that changes no value waits for a resample if only one pair of callers does harm | Open | None | |
+| M5 | Frequent races on over 16 suppressed keys hide a race on another key | Open | `RareKeyTest` (`suppressed-keys`) | |
+| M6 | A race across a Redis failover or slot migration is missed | Open | None | |
+| M7 | MongoDB races are missed across two routers, or across a change of members | Open | None | |
+| M8 | Accesses over 60 s apart do not conflict, and one over 105 s late gets no verdict | Scope | None | The promises hold within the horizon |
+| M9 | A query with only a range does not conflict with an insert | Open | None | [W1](bugs/W1.md) |
+| M10 | Two equal increments at one site have no finding, although the code decides between them | Open | None | |
+| M11 | Appends to two lists in opposite orders are undecided or have no finding | Open | `open/no-finding` | |
+| M12 | Reversed webhooks, and reversed calls without a shared key, have no finding | Open | None | |
+| M13 | A race has no finding if only one request redacts a part of its key | Open | None | |
+| M14 | A race has no finding if its key comes from a gRPC `Any` without a descriptor | Open | `open/unloaded-any` | |
+| M15 | Races between a 0.1.0 agent and a newer one are missed | Open | `open/first-release` | |
+| M16 | Races between two agent releases are missed with MySQL's driver on a MariaDB without a binary log | Open | `open/mixed-mariadb` | |
+| M17 | Work on a batch of messages is attributed to the wrong message, and a rare caller to another site | Open | None | |
+| M18 | A reactive worker runs values from a list or map for the wrong request | Open | None | |
+| M19 | Races between the stages of one `Flux` are missed | Open | None | |
+| M20 | A service counts as watched although a process without the agent writes its data | Open | None | |
+| M21 | RabbitMQ's `ByteBuffer` publish, a dead letter's origin and some Redis scripts' keys are neither recorded nor counted | Open | None | |
+| M22 | Races in libraries without a hook are missed, and an XA rollback may be recorded as a commit | Open | None | The libraries are a limit of scope. The XA outcome is open |
+| M23 | Causes in one method share a report, so one is not named | Open | `shared-lookup` of the fleet | |
+| M24 | At ten times the capacity only frequent races are reported, and beyond about 14 times none | Scope | `bin/fault-test --scenario overload` passes at ten times | The sampling is declared, as promised for overload |
+| H1 | Behind a paused pooler, a new JDBC connection waits for the agent's queries | Fixed | `SafetyIT`, `CatalogLoginTest` | [login-probe-failover](bugs/login-probe-failover.md) |
+| H2 | After a password rotation, each process makes one failed login | Open | None | |
+| H3 | In-memory `flatMap` and `zip` take 4 to 7 times their bare CPU time | Open | None | |
+| H4 | Redaction of messages, and the agent's backlog, run on the service's threads | Open | None | [clients-3](bugs/clients-3.md) |
+| H5 | The agent misses both CPU targets | Open | The overhead benchmark of `docs/agent.md` | |
+| H6 | A bounded queue with millions of elements, or a chain of 10,000 stages, costs many times its bare CPU time | Open | None | |
+| H7 | 150,000 parked virtual threads take 100 MiB more heap | Open | `open/virtual-threads` | |
+| H8 | Reactive contexts can exceed the memory budget | Open | None | |
+| H9 | Work after the shutdown hooks is not started, and an exit waits up to 3 s | Open | None | |
+| S1 | A secret without a known shape is recorded where no name shows | Open | None | Only the late proto2 extension is fixed ([grpc-values-without-names](bugs/grpc-values-without-names.md)) |
+| S2 | A short secret that only the response names stays in earlier commands | Open | None | Fixed for 4 or 5 digits (`UnnamedTokenIT`, [late-secrets-in-encodings](bugs/late-secrets-in-encodings.md)). Remains for 3 digits and under 6 letters |
+| S3 | Reports, bundles and examples keep words that were not minimized | Open | None | |
+| S4 | With credentials, a TLS setting that the service applies after its first socket is ignored | Open | None | [host-16](bugs/host-16.md) |
+| S5 | A secret that is built into an image is recognized only by its name or shape | Open | None | |
+| S6 | Without `--credentials`, a node trusts every local user | Scope | None | Authentication is promised only with credentials |
+| S7 | On Kubernetes, sandbox workers need a `privileged` namespace | Scope | None | A stated requirement. That no kubelet has run them is W16 |
+| X1 | The peak is not sustained once collectors are slow | Open | `bin/scale` | X3 is fixed, but no full-size run has confirmed the effect |
+| X2 | At 26,300 checkouts/s, one collector's loss collapsed ingestion | Open | `bin/scale` | Not rerun at that load |
+| X3 | One collector's slow analysis withholds the credits of all | Fixed | `AnalysisCostTest`, `AnalysisLagTest` | [slow-analysis-withheld-credits](bugs/slow-analysis-withheld-credits.md) |
+| X4 | After a zone's loss, the replay of the log takes minutes | Open | `bin/scale` | New races no longer wait, in the simulation ([new-races-waited-for-the-old-log](bugs/new-races-waited-for-the-old-log.md)). Earlier ones do |
+| X5 | Deferred classes have no bound while windows are incomplete | Fixed | `WitnessBudgetTest`, `RetentionTest`, `BacklogTest` | [unbounded-log-pins](bugs/unbounded-log-pins.md) |
+| X6 | Each collector analyzes on one thread | Open | None | |
+| X7 | A vanished host with unknown key patterns blocks all reports | Open | `EmitterLifecycleTest` (`P4`) | |
+| X8 | A lost zone stops detection until its emitters are retired | Open | None | |
+| X9 | On saturated CPUs, nodes take over two minutes to be ready, and `status` stalls | Open | `open/saturated-cpus` | |
+| X10 | With one of three controllers down and a second restarted, there is no leader | Open | None | |
+| X11 | Analysis waits for a failed link if no third collector reaches both ends | Open | None | |
+| X12 | A rolling upgrade from 0.1.0 stalls | Open | `open/first-release` | |
+| X13 | At 5 million events/s, `status` timed out after the leader's loss, and a healthy collector was ejected | Open | None | Its likely causes are removed ([status-silent-on-stalled-windows](bugs/status-silent-on-stalled-windows.md)). Not rerun at that rate |
+| X14 | A collector with a starved CPU passes probation and is ejected again | Open | None | |
+| X15 | On disks of 128 KiB/s, sampled events are declared late and a backlog outlasts the load | Open | None | |
+| X16 | A class archive can crash a sandboxed JVM that is newer than the worker's | Open | None | Not rerun |
+| T1 | With saturated sandboxes, an anomaly waits over ten minutes | Open | `bin/fault-test --depth 40 --seconds 150 --overlap 2 --seed 21 --decisions` | |
+| T2 | A burst of over 100 bugs takes over five minutes | Open | `open/burst` | |
+| T3 | On saturated CPUs with faults, reports take over ten minutes | Open | `open/saturated-cpus` | |
+| T4 | Deep reports miss the target of 30 s | Open | `bin/fleet verify --depth 30` | The validation has lengthened them |
+| T5 | A new bug waits while all slots replay other anomalies | Open | None | |
+| T6 | Two stopped collectors delay reports by two minutes | Open | `open/drained-collectors` | |
+| T7 | A race between a hot key's busiest sites waits for their harmless classes | Open | `HotKeyBacklogTest` (`key-backlog`) | |
+| T8 | Every map change reads the whole retained log | Open | None | New races no longer wait for it ([new-races-waited-for-the-old-log](bugs/new-races-waited-for-the-old-log.md)). The read remains |
+| T9 | A checkout of 15 hops in three processes is not sliced, and takes minutes | Open | `bin/fleet verify --services 15 --depth 15 --processes 3 --flows stock/write-back` | |
+| T10 | A replay takes minutes if its requests retry the `INSERT` of a lock row | Open | `open/row-lock` | |
+| T11 | A race in a request that appends to a list without a consumer is queued 5 s later | Scope | None | Within the promised five minutes |
+| T12 | Verdicts and `status` wait while the leader writes a snapshot | Open | None | |
+| T13 | A preview cannot be exported, and needs another occurrence if its worker dies | Open | None | |
+| T14 | After an upgrade from `3e4ec1ee`, 2 of 85 queued signatures stayed `pending` for five minutes | Open | None | |
+| U1 | About half of all real races are only anomalies | Open | `open/undecided/`, `open/stale-answers` | |
+| U2 | Four of the fleet's oversells end as anomalies | Open | `bin/fleet verify --rows 85` | |
+| U3 | A race is only an anomaly if a caller above it fails in the sandbox | Open | None | Now also a lost write ([stubs-decide-a-proof](bugs/stubs-decide-a-proof.md)) |
+| U4 | An oversell by a consumer, or with `Retry-After` on a permanent refusal, is only an anomaly | Open | None | |
+| U5 | A duplicate row without an amount, and three further flows, are only anomalies | Open | None | |
+| U6 | About one correct flow in five gets an anomaly | Open | `corpus/verify --set 6` | |
+| U7 | A race stays an anomaly while its blind writes are always in flight together | Open | None | |
+| U8 | A real loss is `low` if no recorded reader acts on it | Scope | None | That is the definition of `low`, and the race is reported |
+| U9 | A report is `low` if clients shard Redis and only a job on another server acts on the value | Open | `ExampleRenamingTest` (`sharded-reader`) | |
+| U10 | Public applications gave 13 of 26 and 24 of 38 races at the first try | Open | None | |
+| U11 | A `FOR UPDATE` subquery, a rare harm or too many steps end `inconclusive` | Open | `open/undecided/1`, `open/undecided/5` | |
+| U12 | Two requests that use one number after `INCRBY 10` or `DECR` end `inconclusive` | Open | `open/current-arguments` | |
+| U13 | A `predicted` SQL race is `inconclusive` if its writer is redeployed | Open | `open/replaced-writer` | |
+| U14 | SQL races are `inconclusive` under a small `MAX_QUERIES_PER_HOUR` | Open | `open/small-quota` | |
+| U15 | SQL races are `inconclusive` with table generators, `UNION`, `now()` or isolation levels by role | Open | `open/undecided/3`, for the roles | |
+| U16 | A MongoDB race is `inconclusive` if it needs an unread field, a count or two upserts | Open | None; `unread` of `MongoReplayIT` asserts that verdict | |
+| U17 | Work in an event loop, a gathering job or a periodic task is `inconclusive` | Open | `open/task-forms` | |
+| U18 | A thread that peeks at a queue takes a worker's task | Open | `ConcurrencyIT` (`peeking-monitor`) | |
+| U19 | A replay that reads a Redis value without a pre-image is `inconclusive` | Open | `RedisStoreTest` (`unrevealed-value`) | |
+| U20 | A correct fix stays undecided if its refusal makes an unrecorded call | Open | `open/rerun-limit` | |
+| U21 | A correct fix stays undecided if it adds a per-entity read in a script or SQL | Open | `AssumedAbsencesTest` (`scripted-read`) | |
+| U22 | A correct deep flow is `inconclusive` if production refused both requests | Open | `bin/fleet verify --depth 30 --flows layered-unit/sibling-compensates` | |
+| U23 | While an emitter is late, a checkout that appends to a capped log is `inconclusive` | Open | None | |
+| U24 | A race is `inconclusive` if an unwatched hop connects its check and its write | Open | None | |
+| U25 | A race is undecided after a Reactor `timeout`, or with a read shared through `cache` | Open | None | |
+| U26 | A lock that fails only in production, or a JSON path with an index, is `inconclusive` | Open | None | |
+| U27 | A replay is `inconclusive` if a queue's name differs between instances | Open | None | |
+| U28 | Some races of three requests are `inconclusive`, and only four consumer groups are replayed | Open | None | |
+| U29 | No verdict with a spinning thread, a pinned certificate, a gRPC stream, a schema registry, Redis sidecars or 240 s of runs | Open | None | |
+| U30 | An anomaly stays open if its repair job's sampled run lacks the key | Open | None | |
+| U31 | If no prober sees an emitter die, races stay `incomplete` | Open | `EmitterLifecycleTest` (`P6`) | |
+| U32 | After a failed call to a new address, a race is `incomplete` while any service is silent | Open | `open/third-party` | |
+| U33 | A race is `incomplete` if a request takes two minutes, or its process withholds 2 MiB | Open | None | |
+| U34 | A race is `incomplete` if a callee's event stream stays open | Open | `open/callee-stream` | |
+| U35 | Past 50,000 live subscriptions or coroutines, operations leave gaps | Open | None | |
+| U36 | A hot key's findings are `incomplete` past its limits on code paths, writers and classes | Open | None | |
+| N1 | Occurrence counts are lost when the leader fails | Open | None | |
+| N2 | Occurrence counts are too high after a total power loss or a restart | Open | None | |
+| N3 | A class that expires across a leader change is not counted as `shed` | Open | None | |
+| N4 | After a restore, `status` counts later events as `pending` | Open | `StoredDataTest` (`restored-counts`) | |
+| N5 | Several SQL writes in one string lack update counts, and an unknown RabbitMQ commit counts as sent | Open | None | |
+| W1 | The fault test's deep workload was lightened after a failure | Open | None | |
+| W2 | Several tests and harnesses were cut without a review | Open | None | |
+| W3 | The oracle's rule for stored statuses had no review, and the checker lacks it | Open | None | |
+| W4 | The total power loss was removed from the test of occurrence counts | Open | None | |
+| W5 | The fleet's deep twins were loosened, and their earlier shape was not kept as a bug | Open | None | |
+| W6 | Incident 6 accepts an anomaly where it required a report | Open | None | |
+| W7 | Three harnesses' start-up timeouts were raised | Open | None | |
+| W8 | The oracle's and the corpus's tests accept anomalies, or check only counts | Open | None | |
+| W9 | Several tests decide or declare their race instead of needing a proof | Open | None | |
+| W10 | An `open/` group passes on any verdict | Open | None | |
+| W11 | The checker's exactness rule is wider than the oracle's, and they share an evaluator | Open | None | |
+| W12 | No zone's loss cuts a planted race, and some timings and bounds are not varied | Open | None | |
+| W13 | Tests skip without their environment, and many were never seen to fail | Open | None | |
+| W14 | Four fixes have no test | Open | None | |
+| W15 | Deep double charges, scrubbing, the hot row and most stores never ran under the fault test | Open | None | |
+| W16 | The Dockerfile, a kubelet, hosted registries, JDK 25 and two cores never ran | Open | None | |
+| W17 | Unexplained: a deep bug was once `refuted` on many machines | Open | None | |
+| W18 | Unexplained: one false report in a burst before 0.1.0 | Open | None | Did not recur with its seed |
+| W19 | Unexplained: a burst's reproduced bugs fell from 122 to 114 | Open | `bin/bench burst` | |
+| W20 | Unexplained: the checker twice rejected a real lost update with 15 hops | Open | None | |
+| W21 | Unexplained: a checkout that spins on `SETNX` was `inconclusive` at 2,000 steps | Open | None | |
+| W22 | Cause inferred: `slow_zone` seed 2 and random seed 901 failed under load | Open | None | |
+| W23 | On starved CPUs, `zone_outages` left 331 batches on one disk for 40 s | Open | `bin/fault-test --scenario zone_outages --collectors 6 --depth 15 --decisions` | |
+| W24 | Cause inferred: conflicts lacked findings at the end of `controllers` runs | Open | `bin/fault-test --scenario controllers --seed 708` | |
+| W25 | Unexplained: an hour's soak lacked 88 events and 11 conflicts | Open | `bin/bench ingest --no-kafka --seconds 3600` | |
+| W26 | On an old build, probes lacked findings after a total power loss or a stale disk | Open | `bin/fault-test`, seeds 201, 202 and 208 | |
+| W27 | Unexplained: two races were `inconclusive`, in `offline_upgrade` and on separate machines | Open | `bin/fault-test --scenario offline_upgrade --seed 704` | |
+| W28 | Cause inferred: one race was `refuted` and one had no finding on an overloaded machine | Open | None | [cleared-under-load](bugs/cleared-under-load.md) |
+| W29 | Unexplained: a PIN was once found in an export | Open | None | Did not recur with 300 PINs |
+| W30 | Cause inferred: a public application's gateway once answered 500 under the agent | Open | None | [gateway-premature-close](bugs/gateway-premature-close.md) |
+| W31 | Unexplained: throughput fell to a third at the end of one overload run | Open | None | |
+| W32 | Unexplained: two benchmarks did not end, and a MongoDB index read was refused once | Open | None | |
+| W33 | Unexplained: the agent's CPU cost rose between two builds | Open | None | |
+| W34 | On the shallow fleet, fewer bugs were reported than by the release before | Open | `bin/fleet verify` | |
+| W35 | Limits were added to the manual after failing runs | Open | None | Of those, F1 and F3 are fixed |
+| W36 | Two promises were narrowed: for machines that are only cut off, and to named harms | Open | None | |
+| W37 | The guarantees' results and two journal entries are out of date | Open | None | |
+| peak-1 | At full size, the first candidates stall the leader and all detection | Fixed | `LeaderLoadTest`, `SlowLeaderTest`, `HeartbeatTimeoutTest` | [leader-collapse](bugs/leader-collapse.md). Checked on one machine, not at full size |
+| peak-2 | `status` is silent or wrong while no window is decided | Fixed | `LeaderLoadTest` | [status-silent-on-stalled-windows](bugs/status-silent-on-stalled-windows.md) |
+| peak-3 | Collectors are admitted several times at a start | Fixed | `LeaderLoadTest` | [collector-added-repeatedly](bugs/collector-added-repeatedly.md). The cause was read from the code |
+| leader-1 | peak-1 on one machine | Fixed | `LeaderLoadTest`, `SlowLeaderTest`, `HeartbeatTimeoutTest` | [leader-collapse](bugs/leader-collapse.md) |
+| leader-2 | No alert while slow replies stop all windows | Fixed | `LeaderLoadTest` | [status-silent-on-stalled-windows](bugs/status-silent-on-stalled-windows.md) |
+| limits-1 | A hot row with 200 callers stops ingestion | Fixed | `HotRowTest`, `limits/hot-row` | [hot-row-callers](bugs/hot-row-callers.md) |
+| limits-2 | Waiting witnesses exhaust a collector's heap | Fixed | `WitnessBudgetTest`, `RetentionTest`, `limits/many-callers` | [unbounded-log-pins](bugs/unbounded-log-pins.md) |
+| limits-3 | Queued candidates fill a shared disk | Fixed | `UntestedClassTest`, `WaitingAssemblyTest`, `finds/limits/shared-disk` | [candidates-fill-the-disk](bugs/candidates-fill-the-disk.md) |
+| clients-1 | A table lock stalls every request behind PgBouncer | Fixed | `SafetyIT`, `ConstraintMonitorIT`, `finds/clients/pooler-table-lock`, `finds/clients/connection-limit-table-lock` | [catalog-lock-wait](bugs/catalog-lock-wait.md) |
+| clients-2 | A token that a watched callee names stays in clear | Fixed | `UnnamedTokenIT`, `finds/clients/callee-token` | [names-in-a-callees-bodies](bugs/names-in-a-callees-bodies.md) |
+| clients-3 | Secrets leak if the body that names them is dropped or cut off | Fixed | `UnnamedTokenIT`, `FailClosedTest`, `finds/clients/dropped-body`, `finds/clients/unsent-body` | [names-in-unread-bodies](bugs/names-in-unread-bodies.md) |
+| clients-4 | An encoded or long token that only the response names leaks | Fixed | `UnnamedTokenIT`, `RecordedValuesTest`, `finds/clients/encoded-token` | [late-secrets-in-encodings](bugs/late-secrets-in-encodings.md) |
+| clients-5 | A CSV's password column leaks in a body of over 1 MiB | Fixed | `UnnamedTokenIT`, `FailClosedTest`, `finds/clients/truncated-document` | [names-in-unread-bodies](bugs/names-in-unread-bodies.md) |
+| clients-6 | Races are missed for a minute after a MariaDB failover | Fixed | `ServerMonitorIT`, `finds/clients/mariadb-failover` | [uncertain-store-identity](bugs/uncertain-store-identity.md) |
+| clients-7 | Races are missed after a proxy moves to a promoted Redis | Fixed | `ServerIdentityTest`, `finds/clients/redis-switchover` | [uncertain-store-identity](bugs/uncertain-store-identity.md) |
+| clients-8 | A race is missed if the first Redis probe is slow | Fixed | `ServerIdentityTest`, `finds/clients/redis-slow-first-probe` | [uncertain-store-identity](bugs/uncertain-store-identity.md) |
+| clients-9 | The agent's header takes a call over the server's limit | Fixed | `SafetyIT`, `finds/clients/request-header-limit` | [request-header-limit](bugs/request-header-limit.md) |
+| clients-10 | A schema for each tenant exhausts the service's heap | Fixed | `CatalogMemoryTest`, `ConstraintMonitorIT`, `finds/clients/tenant-heap`, `finds/clients/tenant-heap-exhaustion` | [tenant-catalog-heap](bugs/tenant-catalog-heap.md) |
+| clients-11 | The agent's probe moves a service's pool to the standby | Fixed | `SafetyIT`, `CatalogLoginTest`, `finds/clients/slow-primary-failover`, `finds/clients/slow-primary-standby-writes` | [login-probe-failover](bugs/login-probe-failover.md) |
+| clients-12 | A connection whose probe stalls is never recorded | Fixed | `SafetyIT`, `CatalogLoginTest`, `finds/clients/slow-login-unrecorded` | [login-probe-failover](bugs/login-probe-failover.md) |
+| clients-13 | A message that repeats a redacted name is replayed twice, so a report becomes a wrong anomaly | Open | `open/clients/redis-message-link`, `open/clients/rabbitmq-message-link` | |
+| connectors-1 | The agent deadlocks a WebFlux service | Fixed | `AsyncBranchTest`, `SafetyIT`, `finds/connectors/future-deadlock` | [branch-lock-inversion](bugs/branch-lock-inversion.md) |
+| connectors-2 | A lost write is `benign` if its request inserts an ObjectId | Fixed | `ShownHarmTest`, `finds/connectors/cleared-checkout` | [repair-that-never-happens](bugs/repair-that-never-happens.md) |
+| connectors-3 | A race that a `Flux.interval` job repairs is reported | Fixed | `BackgroundSubscriptionTest`, `finds/connectors/interval-repair` | [unrecorded-repair-jobs](bugs/unrecorded-repair-jobs.md) |
+| connectors-4 | A race that a `$merge` job repairs is reported | Fixed | `WriteTargetsTest`, `MongoClientIT`, `finds/connectors/merge-repair` | [unrecorded-repair-jobs](bugs/unrecorded-repair-jobs.md) |
+| connectors-5 | Later batches of a MongoDB cursor hold secrets in clear | Fixed | `MongoRedactionTest`, `finds/connectors/cursor-secrets` | [cursor-batches-without-names](bugs/cursor-batches-without-names.md) |
+| connectors-6 | A lost update through a MongoDB view is `refuted` | Open | None; `finds/connectors/view-refuted` passes | It is now `inconclusive`, and still no report ([mongodb-missing-reads](bugs/mongodb-missing-reads.md)) |
+| connectors-7 | The agent copies a gateway's whole upload to the heap | Fixed | `SafetyIT`, `finds/connectors/upload-heap` | [netty-buffer-copies](bugs/netty-buffer-copies.md) |
+| connectors-8 | The agent leaks a Netty buffer for each MongoDB command | Fixed | `CommandBuffersTest`, `finds/connectors/netty-buffer-leak` | [netty-buffer-copies](bugs/netty-buffer-copies.md) |
+| connectors-9 | A refresh token's UUID `_id` is recorded in clear | Fixed | `MongoRedactionTest`, `finds/connectors/uuid-token` | [mongodb-forms-of-secrets](bugs/mongodb-forms-of-secrets.md) |
+| connectors-10 | A duplicate insert behind a deep path has no finding | Fixed | `MongoClassifierTest`, `finds/connectors/deep-path` | [mongodb-missing-reads](bugs/mongodb-missing-reads.md) |
+| connectors-11 | A reactive Redis consumer's races are unseen | Open | None; `finds/connectors/reactive-consumer` passes | Its service is now "not watched", with an alert, but has no finding ([unseen-async-workers](bugs/unseen-async-workers.md)) |
+| connectors-12 | An oversold stock inside a MongoDB array is only an anomaly | Open | `open/connectors/array-oversell` | |
+| connectors-13 | An oversell whose check is an aggregation has no finding | Open | None; `finds/connectors/aggregated-check` passes | It is now `inconclusive`, and still no report ([mongodb-missing-reads](bugs/mongodb-missing-reads.md)) |
+| connectors-14 | A coroutine worker behind `select` or a dropping channel is unseen | Open | None; `finds/connectors/channel-worker` passes | As connectors-11 |
+| history-1 | A refunded duplicate becomes a report once the refund has left the logs | Fixed | `WitnessLookupTest`, `RecheckTest`, `finds/history/refund-then-catalog-change`, `finds/history/withdrawn-then-retry`, `finds/history/refund-with-long-staleness`, `finds/history/refund-during-worker-outage` | [expired-refund](bugs/expired-refund.md) |
+| history-2 | An earlier decision overwrites an acknowledged one | Fixed | `DecisionRoutesTest`, `RevisionTableTest`, `finds/history/decision-reverted-by-pause`, `finds/history/decision-reverted-by-partition` | [repeated-command](bugs/repeated-command.md) |
+| history-3 | A refund in a delayed batch leaves the report standing | Fixed | `WitnessLookupTest`, `RecheckTest`, `finds/history/refund-while-cut-off` | [expired-refund](bugs/expired-refund.md) |
+| history-4 | One invoice's refund withdraws the report of another's double charge | Open | `open/history/unrefunded-second-occurrence` | |
+| history-5 | A report on a `business` key is not withdrawn after its repair | Open | `open/history/repaired-business-report` | |
+| history-6 | A repaired `low` report becomes `benign` without a withdrawal post | Open | `open/history/repaired-low-report` | |
+| history-7 | One failing webhook receiver costs the others their withdrawal | Open | `open/history/withdrawal-with-failing-receiver` | |
+| history-8 | A deploy within `max_staleness` cancels a withdrawal | Open | `open/history/refund-then-deploy` | |
+| history-9 | Two withdrawals have one `Raceproof-Delivery` | Open | `open/history/delete-and-recur` | |
+| history-10 | After two zones' loss, the last one samples at a low load | Open | `open/history/last-zone-samples` | The sampling is fixed (`ZoneTest`, [stall-taken-for-capacity](bugs/stall-taken-for-capacity.md)). On four shared cores, 1 and 7 of 20 races were still `pending` at the case's timeout, for an unknown cause |
+| operator-1 | A restored controller diverges from the others | Fixed | `RestoreTest`, `finds/operator/restore-after-empty-start`, `finds/operator/rolling-snapshot-restore` | [restore-after-empty-start](bugs/restore-after-empty-start.md) |
+| operator-2 | The same as history-5 | Open | `open/operator/business-withdrawal` | |
+| operator-3 | The same as history-6 | Open | `open/operator/low-withdrawal` | |
+| operator-4 | A team never gets a report that reaches its service after the first post | Open | `open/operator/second-team` | |
+| operator-5 | The same as history-7 | Open | `open/operator/withdrawal-beside-failure` | |
+| operator-6 | A backup does not open under the Helm chart's node ids | Fixed | `RestoreTest`, `ReleasedDataTest`, `finds/operator/chart-migration` | [restore-after-empty-start](bugs/restore-after-empty-start.md) |
+| operator-7 | A node does not reload when an `include` directory appears | Fixed | `CatalogFilesTest`, `finds/operator/include-directory` | [include-directory](bugs/include-directory.md) |
+| operator-8 | A repaired report is never withdrawn if the collectors start after the controllers | Fixed | `RecheckTest`, `open/operator/withdrawal-after-restart` | [recheck-before-sites](bugs/recheck-before-sites.md). The case has not been rerun |
+| operator-9 | `emitters watch` never retires a pod with a namesake | Fixed | `EndedEmitterFinderTest`, `finds/operator/watch-namesake` | [pod-namesake](bugs/pod-namesake.md) |
+| operator-10 | `emitters sync` retires healthy emitters if its clock is ahead | Fixed | `MembershipTest`, `finds/operator/sync-clock-ahead` | [sync-clock-ahead](bugs/sync-clock-ahead.md) |
+| slices-1 | A double charge is `refuted`, because its duplicate check looks like a cache | Fixed | `InertKeysTest`, `finds/slices/async-charge`, `finds/slices/get-effect` | [slice-clears-what-it-omits](bugs/slice-clears-what-it-omits.md) |
+| slices-2 | A hop that forwards all headers causes a false report or refutation | Fixed | `AgentLifecycleIT`, `RelayedRequestsTest`, `LostLinkTest`, `finds/slices/hop-copy`, `finds/slices/hop-copy-race`, `finds/slices/hop-same-auth` | [hop-forwards-all-headers](bugs/hop-forwards-all-headers.md) |
+| slices-3 | A correct checkout is reported behind a hop that wraps the reply | Fixed | `UnwatchedHopIT`, `finds/slices/hop-gate`, `finds/slices/hop-quota` | [stubs-decide-a-proof](bugs/stubs-decide-a-proof.md) |
+| slices-4 | A wrong fix is `fixed` if the proof lacked its callers | Fixed | `SlicedCheckoutIT`, `finds/slices/wrong-fix` | [rerun-of-a-slice](bugs/rerun-of-a-slice.md). Only the case failed before the fix |
+| slices-5 | A rate limit or a page view is reported in a deep checkout | Fixed | `SlicedCheckoutIT`, `finds/slices/quota`, `finds/slices/views` | [stubs-decide-a-proof](bugs/stubs-decide-a-proof.md) |
+| slices-6 | A double charge behind a proxy is `refuted` if a header marks the duplicate | Fixed | `UnwatchedHopIT`, `RelayedRequestsTest`, `finds/slices/hop-header` | [slice-clears-what-it-omits](bugs/slice-clears-what-it-omits.md) |
+| slices-7 | A double charge by a hop that also calls a watched service is `refuted` | Fixed | `UnwatchedHopIT`, `RelayedRequestsTest`, `finds/slices/hop-copy-effect`, `finds/slices/hop-effect` | [slice-clears-what-it-omits](bugs/slice-clears-what-it-omits.md) |
+| slices-8 | A correct checkout is reported if an outside service admits one buyer | Fixed | `DivergentRepliesTest`, `finds/slices/outside-gate` | [stubs-decide-a-proof](bugs/stubs-decide-a-proof.md) |
+| slices-9 | A cache that its reader repairs is reported in a deep checkout | Fixed | `finds/slices/read-repair`, and no test of its own in the suite | [stubs-decide-a-proof](bugs/stubs-decide-a-proof.md) |
+| slices-10 | A cache that its reader repairs through another service is reported | Fixed | `UnknownInputTest`, `finds/slices/reconcile` | [failed-experiment-means-no](bugs/failed-experiment-means-no.md) |
+| slices-11 | A wrong fix is `fixed` if it moves the stale check into a sibling | Fixed | `SlicedCheckoutIT`, `finds/slices/moved-check` | [rerun-of-a-slice](bugs/rerun-of-a-slice.md) |
+| slices-12 | Subtrees refute an ordering bug in their callers' outside calls | Fixed | `SlicedCheckoutIT`, `finds/slices/price-push` | [slice-clears-what-it-omits](bugs/slice-clears-what-it-omits.md) |
+| slices-13 | A double shipment is `refuted` if a stub ignores its idempotency key | Fixed | `SlicedCheckoutIT`, `finds/slices/shipment` | [slice-clears-what-it-omits](bugs/slice-clears-what-it-omits.md) |
+| slices-14 | An invariant on a time stamp is not evaluated in a deep checkout | Fixed | `InertKeysTest`, `finds/slices/stamp` | [slice-clears-what-it-omits](bugs/slice-clears-what-it-omits.md) |
+| proofs-1 | A harm that is blamed on another key clears a live bug | Fixed | `ShownHarmTest`, `MovedCheckIT`, `finds/proofs/moved-check`, `finds/proofs/moved-check-sql`, `finds/proofs/enclosing-race`, `finds/proofs/unrelated-deploy` | [harm-on-another-key](bugs/harm-on-another-key.md) |
+| proofs-2 | A job that will never run on the key makes a lost update `benign` | Fixed | `ShownHarmTest`, `finds/proofs/activation-job`, `finds/proofs/daily-job` | [repair-that-never-happens](bugs/repair-that-never-happens.md) |
+| proofs-3 | A rerun misjudges a build that reads a minimized word | Fixed | `RerunIT`, `finds/proofs/minimized-request`, `finds/proofs/minimized-fix` | [rerun-with-tokens](bugs/rerun-with-tokens.md) |
+| proofs-4 | Calls that the gateway deduplicates are reported as a double charge | Fixed | `ThirdPartyRepeatTest`, `finds/proofs/request-id`, `finds/proofs/balanced-key`, `finds/proofs/array-key` | [deduplicated-calls](bugs/deduplicated-calls.md) |
+| proofs-5 | A double charge is `refuted` if a nested field has the idempotency key's name | Fixed | `ThirdPartyRepeatTest`, `finds/proofs/nested-key` | [deduplicated-calls](bugs/deduplicated-calls.md) |
+| proofs-6 | A fixed report stays `confirmed` because of another outcome | Open | None; `finds/proofs/accepted-remainder` passes | Fixed once the owner accepts that outcome and runs `retry` (`ProvenCausesTest`, [accepted-remainder](bugs/accepted-remainder.md)). Until then the report keeps its old text |
+| proofs-7 | A race on the old build reopens a fixed report for good | Fixed | `RerunBuildsTest`, `finds/proofs/rolling-fix` | [rerun-on-another-build](bugs/rerun-on-another-build.md) |
+| proofs-8 | A lost count is reported as a lost write of the field beside it | Fixed | `ClaimCheckTest`, `RefusalByBranchTest`, `finds/proofs/edit-counter`, `finds/proofs/replaced-profile` | [refusal-guessed-from-text](bugs/refusal-guessed-from-text.md) |
+| proofs-9 | A status query by `POST`, or another customer's refund, hides a double charge | Open | `open/proofs/status-query`, `open/proofs/single-refund` | |
+| proofs-10 | A lock for each user counts as a fix of a race between two users | Fixed | `ShownProofTest`, `SharedWordsTest`, `finds/proofs/user-lock` | [first-proof-is-kept](bugs/first-proof-is-kept.md) |
+| proofs-11 | A report stays `fixed` when the service that its fix calls regresses | Fixed | `RerunBuildsTest`, `finds/proofs/callee-regression` | [rerun-on-another-build](bugs/rerun-on-another-build.md) |
+| proofs-12 | A correct sale is reported because of its result code | Fixed | `RefusalByBranchTest`, `finds/proofs/result-code` | [refusal-guessed-from-text](bugs/refusal-guessed-from-text.md) |
+| proofs-13 | A lost update on an expiring key is reported if its time to live was not probed | Fixed | `UnknownInputTest`, `TtlEstimatorTest`, `RedisStoreTest`, `finds/proofs/missed-expiry`, `finds/proofs/unprobed-expiry` | [failed-experiment-means-no](bugs/failed-experiment-means-no.md) |
+| proofs-14 | An accepted race is reported again for each user whose name has no digit | Open | `open/proofs/word-id` | |
+| proofs-15 | A double charge is listed as a duplicate mail | Fixed | `ThirdPartyRepeatTest`, `finds/proofs/receipt-title` | [deduplicated-calls](bugs/deduplicated-calls.md) |
+| proofs-16 | A report keeps the line numbers of its first build | Fixed | `ShownProofTest`, `finds/proofs/stale-lines` | [first-proof-is-kept](bugs/first-proof-is-kept.md) |
+| proofs-17 | A page that stores its visit's time makes a lost update `benign` | Fixed | `ShownHarmTest`, `finds/proofs/visit-time` | [repair-that-never-happens](bugs/repair-that-never-happens.md) |
+| proofs-18 | An idempotency key that holds the current time counts as a fix | Fixed | `RerunIT`, `finds/proofs/second-key`, `finds/proofs/millisecond-key` | [shared-clock-and-pod-name](bugs/shared-clock-and-pod-name.md) |
+| proofs-19 | A correct fix stays `confirmed` if the order keeps its charge ids | Fixed | `RepeatedKeysTest`, `finds/proofs/repeated-receipt` | [deduplicated-calls](bugs/deduplicated-calls.md) |
+| rollout-1 | The agent's label makes the API server refuse pods | Fixed | `AdmissionPolicyIT`, `finds/rollout/injection-value-from`, `finds/rollout/injection-repeated-variable` | [injection-refuses-pods](bugs/injection-refuses-pods.md) |
+| rollout-2 | The injected container is invalid under a quota, or beside the patch | Fixed | `AdmissionPolicyIT`, `finds/rollout/injection-quota`, `finds/rollout/injection-twice` | [injection-refuses-pods](bugs/injection-refuses-pods.md) |
+| rollout-3 | A running canary's report becomes `fixed` | Fixed | `RerunBuildsTest`, `CatalogImagesTest`, `finds/rollout/caller-deploy`, `finds/rollout/new-worker`, `finds/rollout/cluster-restart` | [rerun-on-another-build](bugs/rerun-on-another-build.md) |
+| rollout-4 | Reports are rerun on `latest` while a service has no instance | Fixed | `RerunBuildsTest`, `finds/rollout/stopped-service`, `finds/rollout/stale-latest` | [rerun-on-another-build](bugs/rerun-on-another-build.md) |
+| rollout-5 | After `catalog import`, a lock named after its pod counts as a fix | Fixed | `ServiceSettingsTest`, `InstanceIdentityTest`, `finds/rollout/pod-name-option`, `finds/rollout/pod-index` | [shared-clock-and-pod-name](bugs/shared-clock-and-pod-name.md) |
+| rollout-6 | Under the chart, `databases` cannot name a file beside the configuration | Open | `open/rollout/chart-schema` | |
+| rollout-7 | Under a moved tag, a report is `fixed` and posted again after each loss | Fixed | `RerunBuildsTest`, `finds/rollout/moved-tag` | [rerun-on-another-build](bugs/rerun-on-another-build.md) |
+| rollout-8 | A registry's identity token is logged | Fixed | `RegistryRepositoryTest`, `finds/rollout/identity-token` | [registry-logins-and-mounted-secrets](bugs/registry-logins-and-mounted-secrets.md) |
+| rollout-9 | A sandbox can read a registry login that is created after the worker's start | Open | None; `finds/rollout/late-login` passes | Hidden from the sandbox's next job on (`SandboxIT`, [registry-logins-and-mounted-secrets](bugs/registry-logins-and-mounted-secrets.md)), and readable until then |
+| rollout-10 | A mounted Secret of several lines is not masked | Fixed | `SecretMaskTest`, `finds/rollout/secret-file` | [registry-logins-and-mounted-secrets](bugs/registry-logins-and-mounted-secrets.md) |
+| rollout-11 | A canary's race is replayed on another image | Fixed | `RerunBuildsTest`, `CatalogImagesTest`, `finds/rollout/retried-canary`, `finds/rollout/moved-canary-tag` | [rerun-on-another-build](bugs/rerun-on-another-build.md) |
+| rollout-12 | `replay --recorded` runs another build and exits 0 | Fixed | `BuildSelectorTest`, `RerunIT`, `finds/rollout/recorded-jar` | [rerun-on-another-build](bugs/rerun-on-another-build.md) |
+| rollout-13 | `catalog import` drops parts of manifests without a warning | Open | `open/rollout/binary-data`, `open/rollout/script-mode`, `open/rollout/resource-field`, `open/rollout/mounted-directory` | |
+| rollout-14 | The image cache exceeds `--image-cache-mib` | Open | `open/rollout/interrupted-pull`, `open/rollout/pull-burst` | |
+| rollout-15 | Of a pull secret's logins for one host, only the first is used | Open | `open/rollout/scoped-logins` | |
+| incidents-1 | A correct cache of a third party's id is reported as an oversell | Fixed | `RefusalByBranchTest`, `finds/incidents/s96` | [refusal-guessed-from-text](bugs/refusal-guessed-from-text.md) |
+| incidents-2 | A charge without an order, after an unawaited write, is `refuted` | Open | `open/incidents/r47` | |
+| incidents-3 | A logout by two concurrent token refreshes is `refuted` | Open | None; `finds/incidents/r48` passes | An anomaly for the statuses 401, 403, 404 and 410 (`ShownHarmTest`, [spurious-rejection](bugs/spurious-rejection.md)). Still cleared with any other |
+| incidents-4 | A poller with a cursor skips an outbox row, and is `refuted` | Open | None | |
+| incidents-5 | A payment webhook that overtakes its order's commit is `refuted`, as in C9 | Open | None | |
+| incidents-6 | An overdraft by two Kafka consumers is only an anomaly, as in U4 | Open | None; the flow `r52` of `cases/finds/incidents` shows it, but that harness accepts an anomaly | |
+| newcomer-1 | Behind a gateway, one decision silences other endpoints' reports | Fixed | `ProofEndpointsTest`, `finds/newcomer/gateway-decision` | [gateway-outcome](bugs/gateway-outcome.md) |
+| newcomer-2 | An invariant is checked against an invented counter value | Fixed | `UnknownInputTest`, `finds/newcomer/counter-invariant` | [placeholder-counter](bugs/placeholder-counter.md) |
+| newcomer-3 | A finding states invented counter values as facts | Fixed | `UnknownInputTest`, `AliasContract`, `finds/newcomer/counter-values` | [placeholder-counter](bugs/placeholder-counter.md) |
+| newcomer-4 | Behind a gateway, a preview names the wrong service | Fixed | `ProofEndpointsTest`, `finds/newcomer/preview-service` | [gateway-outcome](bugs/gateway-outcome.md) |
+| newcomer-5 | A lost update of a reserved count is only an anomaly when it oversells | Open | `open/newcomer/scarce-stock` | |
+| newcomer-6 | A replay that times out refers to a log that says nothing about it | Open | `open/newcomer/timeout-remedy` | |
+| newcomer-7 | After a fix, an old candidate's reason blames a lock in production | Fixed | `ReplacedBuildsTest`, `finds/newcomer/retry-after-fix` | [retry-blames-a-lock](bugs/retry-blames-a-lock.md) |
+| newcomer-8 | A lazily cached token costs a process start for each run, so the replay times out | Open | `open/newcomer/cached-token` | |
+| ui-1 | Deciding an anomaly with two outcomes shows a blank form, and Undo misses one decision | Open | None | |
+| ui-2 | A stale page overwrites a decision | Fixed | `DecisionRoutesTest.outdatedPageDoesNotReplaceADecision` | [repeated-command](bugs/repeated-command.md) |
+| ui-3 | "List all" keeps an invisible filter | Open | None | |
+| ui-4 | A fixed, undecided anomaly is listed as a fixed report | Open | None | |
+| ui-5 | Lists show old rows under a current header | Open | None | |
+| ui-6 | A decision applies after its page has shown status 503 | Fixed | None; only the page's text changed | No entry. The page now says that it may still apply |
+| ui-7 | Coverage forgets decided seconds after the leader's loss | Open | None | |
+| ui-8 | The question about a refunded double charge does not name the refund | Open | None | |
+| ui-9 | The error for the reader's token advises that same token | Fixed | None; only the page's text changed | No entry |
+| ui-10 | The table of outcomes is cut off at 1280 px | Open | None | |
+| ui-11 | The rerun command on a report's page needs the cluster | Open | None | |
+| core-1 | Correct code is reported if its repairing consumer is over 5 s behind | Fixed | `WaitingAssemblyTest`, `ConsumerDeclarationTest`, `finds/history/lagging-repair-consumer` | [lagging-consumer](bugs/lagging-consumer.md) |
+| core-2 | A double charge is only an anomaly if its consumer is over 5 s behind | Fixed | `WaitingAssemblyTest`, `ConsumerDeclarationTest`, `finds/history/lagging-charge-consumer` | [lagging-consumer](bugs/lagging-consumer.md) |
+| core-3 | A double charge in a slow background task is `inconclusive` | Fixed | `UnfinishedWorkTest`, `WaitingAssemblyTest`, `finds/history/slow-background-charge` | [background-work-counted-as-finished](bugs/background-work-counted-as-finished.md) |
+| core-4 | Real races are `refuted` after an instance's host was suspended | Open | `open/history/suspended-instance` | [suspended-host](bugs/suspended-host.md) |
+| core-5 | A leader whose clock is ahead never withdraws a refunded duplicate | Fixed | `WitnessLookupTest`, `RecheckTest`, `finds/history/leader-clock-ahead` | [expired-refund](bugs/expired-refund.md) |
+| core-6 | An instance that starts with a wrong clock makes others' races `incomplete` | Open | `open/history/skewed-instance-start` | [clock-correction-gap](bugs/clock-correction-gap.md) |
+| core-7 | An instance that starts slowly makes its service's earlier windows late | Open | `open/history/slow-instance-start` | [slow-start-spoils-windows](bugs/slow-start-spoils-windows.md) |
+| core-8 | A race has no finding if its requests write a random id and respond after 60 s | Open | `open/history/slow-request-with-random-id` | [held-command-dropped](bugs/held-command-dropped.md) |
+| core-9 | An instance that dies while it catches up pins every log, and its events stay `buffered` | Open | `open/history/kill-during-catch-up` | [death-during-catch-up](bugs/death-during-catch-up.md). The pin's cause is fixed as review-2, but the case has not been rerun |
+| core-10 | On slow links, one collector's restart stops ingestion | Open | `open/history/restart-on-slow-links` | [copies-fill-slow-links](bugs/copies-fill-slow-links.md) |
+| messaging-1 | A correct Spring Kafka listener that is retried from memory is reported | Open | None; `finds/messaging/spring-batch-retry`, `finds/messaging/spring-retained-retry` pass | No longer a report by default (`WitnessGateTest`, `KafkaRecordingTest`, [ignored-redelivery](bugs/ignored-redelivery.md)). It still gets an anomaly, a likely one for a batch listener |
+| messaging-2 | A correct consumer that reconnects without a commit is reported | Open | None; `finds/messaging/reopened-consumer`, `finds/messaging/rewind-to-commit` pass | No longer a report (`WitnessGateTest`, `KafkaRecordingTest`, [ignored-redelivery](bugs/ignored-redelivery.md)). It still gets an unwitnessed anomaly |
+| messaging-3 | A Kafka consumer's lag gives a false report, or hides a double charge | Fixed | `WaitingAssemblyTest`, `KafkaRecordingTest`, `finds/messaging/lagging-repair`, `finds/messaging/lagging-charge` | [lagging-consumer](bugs/lagging-consumer.md) |
+| messaging-4 | An unchanged build is `fixed` if one key's records reach different partitions | Fixed | `KafkaDriverTest`, `finds/messaging/partitioner-rerun` | [rerun-on-another-build](bugs/rerun-on-another-build.md) |
+| messaging-5 | Consumer groups whose ids differ only in a number are one group in a replay | Open | `open/messaging/numbered-groups`, `open/messaging/instance-groups` | [numbered-consumer-groups](bugs/numbered-consumer-groups.md) |
+| messaging-6 | A transactional send is placed at its commit, although consumers get it earlier | Open | `open/messaging/uncommitted-record` | [uncommitted-kafka-record](bugs/uncommitted-kafka-record.md) |
+| messaging-7 | A race between a send's callback and its request is `inconclusive` | Open | `open/messaging/send-callback` | [kafka-send-callback](bugs/kafka-send-callback.md) |
+| messaging-8 | No MongoDB command is recorded behind a custom resolver | Fixed | `MongoClientIT`, `finds/messaging/mongodb-resolver` | [mongodb-second-lookup](bugs/mongodb-second-lookup.md) |
+| messaging-9 | A gRPC secret that an enum labels is recorded in clear | Fixed | `ProtobufMessagesTest`, `finds/messaging/grpc-enum-label` | [grpc-values-without-names](bugs/grpc-values-without-names.md) |
+| messaging-10 | A token in a gRPC metadata message is recorded in clear | Fixed | `ProtobufMessagesTest`, `finds/messaging/grpc-message-metadata` | [grpc-values-without-names](bugs/grpc-values-without-names.md) |
+| messaging-11 | A gRPC password field that the callee's schema lacks is recorded in clear | Fixed | `ProtobufMessagesTest`, `finds/messaging/grpc-newer-field` | [grpc-values-without-names](bugs/grpc-values-without-names.md) |
+| messaging-12 | The agent's header takes a Kafka record over `max.request.size` | Fixed | `SendTest`, `finds/messaging/record-size-limit` | [record-size-limit](bugs/record-size-limit.md) |
+| operations-1 | A double charge is never reported if the service later updates the stored charge | Open | `open/operator/charge-then-description` | [update-taken-for-refund](bugs/update-taken-for-refund.md) |
+| operations-2 | A double charge is never replayed after minutes of refunded ones | Fixed | `RecheckTest`, `open/operator/charge-after-refunded-charges` | [backoff-after-refunds](bugs/backoff-after-refunds.md). The case has not been rerun |
+| operations-3 | Accepting a duplicate at one third party silences double charges at another | Open | `open/operator/decision-covers-other-host` | [decision-covers-another-host](bugs/decision-covers-another-host.md) |
+| operations-4 | A backup that a snapshot has overtaken cannot be restored | Fixed | `LogGapTest`, `finds/operator/backup-during-snapshot` | [backup-gap](bugs/backup-gap.md) |
+| operations-5 | A backup from before a controller's replacement does not start | Open | `open/operator/restore-after-replacement`, `open/operator/restore-after-one-replacement` | [restore-with-replaced-voters](bugs/restore-with-replaced-voters.md) |
+| operations-6 | One slow layer download stops a worker's replays | Open | `open/operator/slow-layer` | [slow-layer-blocks-slots](bugs/slow-layer-blocks-slots.md) |
+| operations-7 | An accepted report of `3e4ec1ee` is `confirmed` and posted again | Open | `open/operator/upgrade-then-decision` | [decision-on-an-old-report](bugs/decision-on-an-old-report.md) |
+| operations-8 | With a draining collector, one crash stops all ingestion | Open | `open/operator/crash-beside-drained`, `open/operator/drain-without-peer` | [crash-beside-a-drain](bugs/crash-beside-a-drain.md) |
+| operations-9 | A restore brings back ended emitters, which block reports | Open | `open/operator/restore-after-deploy` | [restore-revives-emitters](bugs/restore-revives-emitters.md) |
+| operations-10 | A delayed `drain` undoes a later `undrain` | Fixed | `MembershipTest`, `finds/operator/repeated-drain` | [repeated-command](bugs/repeated-command.md) |
+| operations-11 | One invalid `include` file keeps any node from restarting | Open | `open/operator/restart-with-invalid-include` | [invalid-include-blocks-restarts](bugs/invalid-include-blocks-restarts.md) |
+| review-1 | All ingestion stalls when a long replay of the log ends | Fixed | `AnalysisCostTest` | [slow-analysis-withheld-credits](bugs/slow-analysis-withheld-credits.md) |
+| review-2 | A batch that was never sent retains an hour of log | Fixed | `RetentionTest` | [unbounded-log-pins](bugs/unbounded-log-pins.md) |
+| review-3 | A late batch during a join rebuilds all partitions | Fixed | `RetentionTest` | [unbounded-log-pins](bugs/unbounded-log-pins.md) |
+| review-4 | Witnesses with open windows block a collector's offers | Fixed | `WaitingAssemblyTest` | [assemblies-block-at-their-head](bugs/assemblies-block-at-their-head.md) |
+| review-5 | Classes without a first offer fill the log | Fixed | `RetentionTest` | [unbounded-log-pins](bugs/unbounded-log-pins.md) |
+| review-6 | Behind a backlog, no refuted class is replayed again | Fixed | `UntestedClassTest` | [refuted-with-untested-classes](bugs/refuted-with-untested-classes.md) |
+| review-7 | A signature is `refuted` although its fourth class was inconclusive | Fixed | `UntestedClassTest` | [refuted-with-untested-classes](bugs/refuted-with-untested-classes.md) |
+| review-8 | A smaller slice refutes a harm that a run has shown | Fixed | `SliceSearchTest` | [slice-clears-what-it-omits](bugs/slice-clears-what-it-omits.md) |
+| review-9 | A report is posted without a schedule if its preview's worker dies and the repeated job is inconclusive | Open | None | Found by reading |
+| review-10 | Accesses whose analysis throws count as analyzed | Fixed | `ShardHostTest` | [failed-access-counted-as-analyzed](bugs/failed-access-counted-as-analyzed.md) |
+| review-11 | A witness whose submission is rejected is lost without a count | Fixed | `WaitingAssemblyTest` | [assemblies-block-at-their-head](bugs/assemblies-block-at-their-head.md) |
+| fixes-1 | The agent's Redis probe holds the last `maxclients` slot | Fixed | `ProbeSocketIT`, `host/redis-faults` | [redis-probe-slot](bugs/redis-probe-slot.md) |
+| fixes-2 | Five further forms of secret leak in MongoDB commands | Fixed | `MongoRedactionTest` | [mongodb-forms-of-secrets](bugs/mongodb-forms-of-secrets.md). The forms are reconstructions |
+| fixes-3 | A blind write's pre-image holds an earlier request's token | Open | None | Fixed except for a UUID (`UnnamedTokenIT`, [token-in-a-pre-image](bugs/token-in-a-pre-image.md)) |
+| fixes-4 | A token leaks as the key `refresh_token:UUID`, as hexadecimal that is cut off, or if its name is in unsent, skipped or omitted content or under a custom gRPC metadata key | Open | None | [names-in-unread-bodies](bugs/names-in-unread-bodies.md), [grpc-values-without-names](bugs/grpc-values-without-names.md) |
+| fixes-5 | A race is `incomplete` if redaction cannot read a body that may name its values | Open | None | [unread-content](unread-content.md) |
+| fixes-6 | The agent's login can take a server's last connection slot for milliseconds, and a service's first logins can wait 3 s for it | Open | None | [agent-own-io](agent-own-io.md) |
+| fixes-7 | The agent's headers can exceed a limit that it cannot see | Open | None | [request-header-limit](bugs/request-header-limit.md), [record-size-limit](bugs/record-size-limit.md) |
+| fixes-8 | A MariaDB or MySQL failover behind a proxy that keeps its connections hides races for a minute | Open | None | [uncertain-store-identity](bugs/uncertain-store-identity.md) |
+| fixes-9 | A MongoDB view that an older agent recorded, or whose schema was not yet read, can clear a race | Open | None | [mongodb-missing-reads](bugs/mongodb-missing-reads.md) |
+| fixes-10 | Two cases of the differential suite fail when it runs as one group: an `OutOfMemoryError` beside a stalled collector, also with the released agent, and 32.2 MiB of added heap | Open | `sql-large-parameter` and `completion-service` of `SafetyIT`, below 16 cores | One run, and the cause is unknown |
+| fixes-11 | Past 32 callers on a key pattern, a harm between two particular busy sites may be missed | Open | None | [hot-row](hot-row.md) |
+| fixes-12 | On saturated cores, a row with 400 callers at 5,000 accesses/s makes the fleet sample for a minute, as does one collector whose analysis lacks capacity | Open | `cases/limits/run.py hot-row --set caller_count=400 --set delay_millis=30` | [hot-row](hot-row.md) |
+| fixes-13 | With one corrupt copy and the other holder absent for over two minutes, a batch's races are `incomplete` | Open | None | [unbounded-log-pins](bugs/unbounded-log-pins.md) |
+| fixes-14 | A loaded leader on a shared CPU keeps its role, and with a quarter of a core `status` takes over 10 s | Open | None | [leader-overload](leader-overload.md) |
+| fixes-15 | The replay queue follows only the leader's free disk space, and kept candidates and proofs follow none | Open | None | [candidates-fill-the-disk](bugs/candidates-fill-the-disk.md) |
+| fixes-16 | Two cluster histories that both began on a release up to `16e159c7` cannot be told apart | Open | None | [cluster-history](cluster-history.md) |
+| fixes-17 | A command without a `revision` can apply late if a proxy holds it | Open | None | [repeated-command](bugs/repeated-command.md) |
+| fixes-18 | A refund inside a declared gap is not seen, so the report stays | Open | None | [expired-refund](bugs/expired-refund.md) |
+| fixes-19 | Of one class's duplicates within a minute, only the last is replayed | Open | None | [backoff-after-refunds](bugs/backoff-after-refunds.md) |
+| fixes-20 | A reader that cannot run in the sandbox is assumed to repair nothing | Open | None | [failed-experiment-means-no](bugs/failed-experiment-means-no.md) |
+| fixes-21 | An unprobed Redis key counts as persistent if only another service sets its expiry | Open | None | [failed-experiment-means-no](bugs/failed-experiment-means-no.md) |
+| fixes-22 | A job whose work list comes from a stub is trusted to repair again | Open | None | [repair-that-never-happens](bugs/repair-that-never-happens.md) |
+| fixes-23 | An invariant on a counter that no request reads is `inconclusive` | Open | None | [placeholder-counter](bugs/placeholder-counter.md) |
+| fixes-24 | A rerun misses a test of a minimized word by a prefix, a regular expression, a library or a large map | Open | None | [token-guesses](token-guesses.md) |
+| fixes-25 | An idempotency key that holds the hour or the day counts as a fix | Open | None | [shared-clock-and-pod-name](bugs/shared-clock-and-pod-name.md) |
+| fixes-26 | A rerun misjudges a fix if a custom Kafka partitioner ignores keys | Open | None | [rerun-on-another-build](bugs/rerun-on-another-build.md) |
+| fixes-27 | A report reruns only one occurrence of each variant | Open | None | [first-proof-is-kept](bugs/first-proof-is-kept.md) |
+| fixes-28 | The rerun of an older bundle without its callers misses a check that moves into them | Open | None | [rerun-of-a-slice](bugs/rerun-of-a-slice.md) |
+| fixes-29 | A race is an anomaly if its validation cannot run, as when the sandbox lacks memory for all services | Open | None | [whole-run-validation](whole-run-validation.md) |
+| fixes-30 | Copied headers that reach different processes, or an older agent, still split a trace | Open | None | [hop-forwards-all-headers](bugs/hop-forwards-all-headers.md) |
+| fixes-31 | A lagging consumer is not awaited if it has never had a message, is a second group, or has a channel with an id | Open | None | [lagging-consumer](bugs/lagging-consumer.md) |
+| fixes-32 | A redelivery after a crash or rebalance, and a plain loop's retry from memory, are not seen | Open | None | [ignored-redelivery](bugs/ignored-redelivery.md) |
+| fixes-33 | A candidate does not wait for a timer that has not fired, or a queue that no worker has polled | Open | None | [background-work-counted-as-finished](bugs/background-work-counted-as-finished.md) |
+| fixes-34 | A repair by a stored routine or `COPY` is not seen | Open | None | [unrecorded-repair-jobs](bugs/unrecorded-repair-jobs.md) |
+
+## Leads
+
+These are suspicions from reading the code, or single observations without a control. None is counted above.
+
+| Area | Lead |
+|---|---|
+| Clocks | Double charges through a caller whose clock is 200 s ahead, before it has reached a collector, were `incomplete` without a named emitter (`unsynchronized-caller` of `cases/finds/history`, one run) |
+| Clocks | A new leader commits its own time for 3 s. If that is hours ahead, `ClassHistory.lastReplayMillis` should postpone a class's next replay as long |
+| Clocks | An emitter whose first probe reaches a wrong collector that has agreed by timeout (`ClusterClock`) takes its time, and cannot go back |
+| Findings | An `incomplete` finding of two slow requests has no `resources`, so it names no key (three runs) |
+| Findings | A `refuted` finding was `incomplete` for 5 s after a collector's restart, and named acknowledged batches as missing (once) |
+| Collectors | Repairs slow to a quarter on busy collectors (`Replicator`), which could explain W23 |
+| Collectors | All collectors run `ExampleRepair` together every two minutes, which doubles their CPU |
+| Collectors | With two copies and 21 collectors on saturated cores, resent copies took over and batches were refused (once). Compare core-10 |
+| Kafka | A real double charge after `max.poll.interval.ms` was `inconclusive` and blamed a lock (`rebalance-charge` of `cases/finds/messaging`, one run) |
+| Kafka | A correct listener with `Acknowledgment.nack(Duration)` got an anomaly with a balance that production never kept (`spring-nack`, two runs) |
+| Kafka | A correct `@RetryableTopic` listener was `inconclusive`, because the checker rejected the schedule (`spring-retry-topic`, one run) |
+| Kafka | A record's key such as `user:7:password` does not name its value for redaction, unlike a Redis key (once) |
+| Kafka | Each buffered send keeps a `Send` outside the budget, so a large `buffer.memory` should exceed 32 MiB |
+| gRPC | A lost update in a channel's retried attempts was `inconclusive` and blamed a lock (`retried-race`, one run) |
+| MongoDB | After a password rotation, `SchemaReader` should fail one login each minute, and discard the indexes that it knew |
+| Stores | Two databases behind one address may share an identity, and `ServerIdentity` keeps only one former id |
+| Restores | If a backup copies `sm` before `current` and a snapshot falls between them, `LogGap` may detach the whole log, and the restore silently returns to the older snapshot |
+| Restores | Missing reader examples may turn a `benign` finding into a report, and a collector's backoff may delay a race that recurs |
+| Images | One thread refreshes all tags, so a silent registry delays healthy ones. Over the cache's limit, one slow pull holds the eviction lock against all others |
+| Credentials | `peer.token` and `emitter.token` have no rolling rotation, and nothing warns before the certificate expires |
+| Verdicts | Stubs ignore request headers, and `CallArguments.maskIds` takes any `INCR` result for an id |
+| Verdicts | A correct index whose reader verifies each entry was reported. Its flow was kept back |
+| Verdicts | A request that overwrites its own message's consumer on a `business` key was only an anomaly, in an order that production had not run (once) |
+| Faults | Five of 15 fault scenarios failed on eight shared cores, one with an acknowledged race that had no finding. All passed with the same seeds on cores of their own |
+
+The testers did not run these:
+
+- A lagging or retrying consumer with RabbitMQ, Redis streams, a `business` key or a redeployment, a handler that alone takes over 5 s, and a timed-out call whose callee starts over 5 s later.
+- OpenTelemetry's agent before Raceproof's or with an exporter, gRPC metadata near 8 KiB, and Spring Boot's web, JPA and security layers beside Kafka.
+- Rolling deploys of over four instances, and `streaming-pollers` of `cases/finds/history`.

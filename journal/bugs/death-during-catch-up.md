@@ -1,0 +1,7 @@
+# An instance that dies while it catches up pins the logs, and its events stay `buffered`
+
+- **Found by:** a model tester, in `16e159c7` (core-9 in [the list](../bug-status.md)).
+- **How it showed:** An instance was cut off for 30 s and killed while it sent its backlog, and one collector restarted. After 270 s the oldest segment was 310 s old, without an alert. Even without the restart, about 400 lost events stayed `buffered` and never counted as dropped.
+- **Cause, from reading:** `Outbox` sends timely batches before late ones, so a death leaves a hole in the sequence. `MissingBatchTracker` pinned the logs for any missing batch after a map change. That pin has [since been bounded](unbounded-log-pins.md), but this case has not been rerun, and the count is unchanged.
+- **Fix:** none yet.
+- **Case:** `open/history/kill-during-catch-up`.

@@ -1,0 +1,7 @@
+# One slow layer download stops a worker's replays
+
+- **Found by:** a model tester, in `16e159c7` (operations-6 in [the list](../bug-status.md)).
+- **How it showed:** One download got 20 KiB/s. That service's jobs took both slots of the only worker, and an oversell in a service without an image was still `pending` after 320 s. The only alert advised more workers, and the worker logged nothing.
+- **Cause, from reading:** `Sandbox` pulls inside the slot before the job's timeout starts. `ImageCache` waits for the prefetcher's lock without a timeout, and a pull has no deadline or minimum rate.
+- **Fix:** none yet.
+- **Case:** `open/operator/slow-layer`.
