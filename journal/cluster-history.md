@@ -27,7 +27,7 @@ A recovering voter compares it with its peers' before its gate opens. It yields 
 | The backup wins if the new history is blank | Under traffic it is blank for seconds |
 | The node joins empty, and sends the backup's records to the leader | Chosen |
 
-The merge adds decisions, then reports, then signatures with their queued candidates. The running history wins: an outcome that it has decided or undone, a finding that it has deleted and a variant that it has found again stay as they are.
+The merge adds decisions and the results of searches for refunds, then reports, then signatures with their queued candidates. The running history wins: an outcome that it has decided or undone, a finding that it has deleted and a variant that it has found again stay as they are.
 So the second and third restore of one backup add nothing. The log waits in `raft.foreign`, which makes the merge resume after a crash, and the node is not ready and deletes no blob meanwhile.
 A backup under other node ids takes the same path, because Ratis cannot rename voters.
 

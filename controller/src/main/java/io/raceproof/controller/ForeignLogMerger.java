@@ -4,6 +4,7 @@ import io.raceproof.controller.blob.BlobId;
 import io.raceproof.controller.blob.BlobStore;
 import io.raceproof.controller.raft.ForeignLog;
 import io.raceproof.controller.state.ControllerState;
+import io.raceproof.controller.state.ForeignRecords;
 import io.raceproof.controller.state.Job;
 import io.raceproof.controller.state.KeptCandidate;
 import io.raceproof.controller.state.Report;
@@ -87,13 +88,8 @@ final class ForeignLogMerger {
     log.loadState(state);
     state.applyCommand(new StateCommand.UpgradeFormat().encode());
     List<Entry> entries = new ArrayList<>();
-    // A report must not be posted before the decision that accepts it.
-    state
-        .getDecisions()
-        .listDecisions()
-        .forEach(
-            decision ->
-                entries.add(new Entry(new StateCommand.MergeDecision(decision), List.of())));
+    ForeignRecords.listPrerequisites(state)
+        .forEach(merge -> entries.add(new Entry(merge, List.of())));
     for (Report report : state.getReports().listReports()) {
       entries.add(new Entry(new StateCommand.MergeReport(report), report.listBlobIds()));
     }

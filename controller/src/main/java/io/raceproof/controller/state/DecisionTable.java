@@ -23,6 +23,10 @@ public final class DecisionTable {
     return Optional.ofNullable(decisions.get(outcomeId));
   }
 
+  void removeDecision(String outcomeId) {
+    decisions.remove(outcomeId);
+  }
+
   void saveDecision(OutcomeDecision decision) {
     String outcomeId = decision.outcomeKey().getId();
     decisions.remove(outcomeId);

@@ -79,6 +79,17 @@ public final class LaterCallTable {
     pending.remove(getOccurrenceId(job.witness()));
   }
 
+  /** Returns the results by occurrence id, oldest first. */
+  Map<String, List<LaterCalls>> getAllResults() {
+    return Collections.unmodifiableMap(results);
+  }
+
+  /** Adds the results of another history, whose logs had calls that this one's may lack. */
+  void addForeignResults(String occurrenceId, List<LaterCalls> foreignResults) {
+    results.putIfAbsent(occurrenceId, foreignResults);
+    evictOldest(results);
+  }
+
   void addSearch(Job job) {
     String id = getOccurrenceId(job.witness());
     if (!pending.containsKey(id) && !results.containsKey(id)) {

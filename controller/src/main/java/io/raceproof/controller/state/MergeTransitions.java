@@ -1,11 +1,13 @@
 package io.raceproof.controller.state;
 
 import io.raceproof.protocol.finding.OutcomeDecision;
+import java.time.Instant;
+import java.util.Objects;
 import java.util.Optional;
 
 /**
  * Adds the records of another history. What this one has decided, undone or deleted stays so, and a
- * repeated merge adds nothing.
+ * repeated merge adds nothing. Of two backups' decisions on one outcome, the later applies.
  */
 final class MergeTransitions {
   private final ControllerState state;
@@ -17,6 +19,12 @@ final class MergeTransitions {
   void mergeRecord(StateCommand.MergeRecord record) {
     if (record instanceof StateCommand.MergeDecision merge) {
       mergeDecision(merge.decision());
+    } else if (record instanceof StateCommand.MergeUndo undo) {
+      if (tryRecordChange(undo.outcomeId(), undo.at())) {
+        state.getDecisions().removeDecision(undo.outcomeId());
+      }
+    } else if (record instanceof StateCommand.MergeLaterCalls merge) {
+      state.getLaterCalls().addForeignResults(merge.occurrenceId(), merge.results());
     } else if (record instanceof StateCommand.MergeReport merge) {
       if (!isDeleted(merge.report().getProof())) {
         state.getReports().addForeignReport(merge.report());
@@ -27,11 +35,24 @@ final class MergeTransitions {
   }
 
   private void mergeDecision(OutcomeDecision decision) {
-    String outcomeId = decision.outcomeKey().getId();
-    if (state.getDecisions().findDecision(outcomeId).isEmpty()
-        && !state.getRevisions().hasTarget(RevisionTable.formatOutcomeTarget(outcomeId))) {
+    if (tryRecordChange(
+        decision.outcomeKey().getId(), Objects.requireNonNull(decision.decidedAt()))) {
       state.getDecisions().saveDecision(decision);
     }
+  }
+
+  /** Returns false if this history, or a backup at or after {@code at}, has changed the outcome. */
+  private boolean tryRecordChange(String outcomeId, Instant at) {
+    RevisionTable revisions = state.getRevisions();
+    String target = RevisionTable.formatOutcomeTarget(outcomeId);
+    boolean applies =
+        revisions.hasTarget(target)
+            ? revisions.hasMergedChangeBefore(target, at)
+            : state.getDecisions().findDecision(outcomeId).isEmpty();
+    if (applies) {
+      revisions.recordMergedChange(target, at);
+    }
+    return applies;
   }
 
   private boolean isDeleted(Report.ProofSummary proof) {

@@ -13,13 +13,16 @@ import java.util.Map;
 public final class RevisionTable {
   static final int MAX_TARGET_COUNT = 10_000;
 
+  private static final String OUTCOME_PREFIX = "outcome ";
+
   private final Map<String, Change> changes = new LinkedHashMap<>();
   private long lastRevision;
 
   /** Any target without an entry may have changed up to this revision. */
   private long evictedRevision;
 
-  private record Change(long revision, long actionHash) {}
+  /** {@code foreignMillis} is the time of a merged change in its own history, and otherwise 0. */
+  private record Change(long revision, long actionHash, long foreignMillis) {}
 
   /**
    * An operator's command, as far as its order matters.
@@ -38,7 +41,22 @@ public final class RevisionTable {
   }
 
   public static String formatOutcomeTarget(String outcomeId) {
-    return "outcome " + outcomeId;
+    return OUTCOME_PREFIX + outcomeId;
+  }
+
+  /** Returns the time of the last command on each outcome id, in the history that received it. */
+  Map<String, Instant> getOutcomeChangeTimes() {
+    Map<String, Instant> times = new LinkedHashMap<>();
+    changes.forEach(
+        (target, change) -> {
+          if (target.startsWith(OUTCOME_PREFIX)) {
+            times.put(
+                target.substring(OUTCOME_PREFIX.length()),
+                Instant.ofEpochMilli(
+                    change.foreignMillis() == 0 ? change.revision() : change.foreignMillis()));
+          }
+        });
+    return times;
   }
 
   public long getLastRevision() {
@@ -59,10 +77,25 @@ public final class RevisionTable {
     return changes.containsKey(target);
   }
 
+  /** Whether the last change of {@code target} was merged, and precedes {@code at}. */
+  boolean hasMergedChangeBefore(String target, Instant at) {
+    Change last = changes.get(target);
+    return last != null && last.foreignMillis() != 0 && last.foreignMillis() < at.toEpochMilli();
+  }
+
   void recordChange(Request request, Instant at) {
+    addChange(request.target(), request.actionHash(), at, /* foreignMillis= */ 0);
+  }
+
+  /** Records a change that another history made at {@code at}. */
+  void recordMergedChange(String target, Instant at) {
+    addChange(target, /* actionHash= */ 0, at, at.toEpochMilli());
+  }
+
+  private void addChange(String target, long actionHash, Instant at, long foreignMillis) {
     lastRevision = Math.max(lastRevision + 1, at.toEpochMilli());
-    changes.remove(request.target());
-    changes.put(request.target(), new Change(lastRevision, request.actionHash()));
+    changes.remove(target);
+    changes.put(target, new Change(lastRevision, actionHash, foreignMillis));
     if (changes.size() > MAX_TARGET_COUNT) {
       Iterator<Change> oldest = changes.values().iterator();
       evictedRevision = oldest.next().revision();

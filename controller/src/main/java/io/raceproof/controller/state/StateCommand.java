@@ -60,6 +60,8 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = StateCommand.UpdateRechecks.class, name = "update_rechecks"),
   @JsonSubTypes.Type(value = StateCommand.ApplyOnce.class, name = "apply_once"),
   @JsonSubTypes.Type(value = StateCommand.MergeDecision.class, name = "merge_decision"),
+  @JsonSubTypes.Type(value = StateCommand.MergeUndo.class, name = "merge_undo"),
+  @JsonSubTypes.Type(value = StateCommand.MergeLaterCalls.class, name = "merge_later_calls"),
   @JsonSubTypes.Type(value = StateCommand.MergeReport.class, name = "merge_report"),
   @JsonSubTypes.Type(value = StateCommand.MergeSignature.class, name = "merge_signature"),
   @JsonSubTypes.Type(value = StateCommand.SaveLaterCalls.class, name = "save_later_calls"),
@@ -223,6 +225,11 @@ public sealed interface StateCommand {
   sealed interface MergeRecord extends StateCommand {}
 
   record MergeDecision(OutcomeDecision decision) implements MergeRecord {}
+
+  /** The other history set {@code outcomeId} to undecided at {@code at}. */
+  record MergeUndo(String outcomeId, Instant at) implements MergeRecord {}
+
+  record MergeLaterCalls(String occurrenceId, List<LaterCalls> results) implements MergeRecord {}
 
   record MergeReport(Report report) implements MergeRecord {}
 

@@ -1,0 +1,98 @@
+package io.raceproof.controller.leader;
+
+import static io.raceproof.controller.leader.StateDeterminismTest.writeSnapshot;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raceproof.controller.state.ForeignRecords;
+import io.raceproof.controller.state.StateCommand;
+import io.raceproof.protocol.cluster.DecisionStore;
+import io.raceproof.protocol.cluster.LaterCalls;
+import io.raceproof.protocol.cluster.RevisionSource;
+import io.raceproof.protocol.finding.Decision;
+import io.raceproof.protocol.finding.FindingState;
+import io.raceproof.protocol.witness.Witness;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class ForeignRecordsTest {
+  private final TestLeader foreign = new TestLeader();
+  private final TestLeader running = new TestLeader();
+
+  @ParameterizedTest
+  @CsvSource({
+    "BUG, true, CONFIRMED",
+    "BUG, false, CONFIRMED",
+    "UNDECIDED, true, ANOMALY",
+    "UNDECIDED, false, ANOMALY"
+  })
+  void laterDecisionOfTwoBackupsAppliesInEitherOrder(
+      Decision later, boolean olderFirst, FindingState expected) throws IOException {
+    addAnomalies();
+    var older = decideAndListRecords(Decision.ACCEPTABLE);
+    var newer = decideAndListRecords(later);
+
+    mergeRecords(olderFirst ? older : newer);
+    running.state.readSnapshot(new ByteArrayInputStream(writeSnapshot(running.state)));
+    mergeRecords(olderFirst ? newer : older);
+
+    assertThat(running.getOnlyFinding().state()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"BUG", "UNDECIDED"})
+  void ownDecisionOutlastsABackupWithALaterClock(Decision backedUp) throws IOException {
+    addAnomalies();
+    mergeRecords(decideAndListRecords(Decision.BUG));
+    decideOutcome(running, Decision.ACCEPTABLE);
+
+    mergeRecords(decideAndListRecords(backedUp));
+
+    assertThat(running.getOnlyFinding().state()).isEqualTo(FindingState.BENIGN);
+  }
+
+  @Test
+  void jobGetsTheRefundThatTheOtherHistoryFound() throws IOException {
+    List<LaterCalls> found =
+        List.of(new LaterCalls(1, 0, List.of("POST /refunds"), 0, false, true));
+    foreign.searcher = (candidate, maxStaleness, known, complete) -> found;
+    Witness witness = Samples.createAnomalyAt(1, foreign.now);
+    foreign.submitWitness(witness);
+    foreign.advanceSeconds(70);
+
+    mergeRecords(ForeignRecords.listPrerequisites(foreign.state));
+
+    assertThat(running.state.getLaterCalls().getResults(witness)).isEqualTo(found);
+  }
+
+  private void addAnomalies() throws IOException {
+    for (TestLeader leader : List.of(foreign, running)) {
+      leader.reportWorker(TestLeader.WORKER, 1);
+      leader.replayWitness(Samples.createAnomaly(1), Samples.createOutcome("overdrawn"));
+    }
+  }
+
+  private List<StateCommand.MergeRecord> decideAndListRecords(Decision decision)
+      throws IOException {
+    foreign.advanceSeconds(1);
+    decideOutcome(foreign, decision);
+    return ForeignRecords.listPrerequisites(foreign.state);
+  }
+
+  private static void decideOutcome(TestLeader leader, Decision decision) throws IOException {
+    long revision = leader.getService(RevisionSource.class).readRevision().revision();
+    leader
+        .getService(DecisionStore.class)
+        .decideOutcomeOnce(leader.getOnlyFinding().outcomeId(), decision, "", revision);
+  }
+
+  private void mergeRecords(List<StateCommand.MergeRecord> records) throws IOException {
+    for (StateCommand record : records) {
+      running.submitCommand(record.encode());
+    }
+  }
+}
