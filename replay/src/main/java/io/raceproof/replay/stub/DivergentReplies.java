@@ -33,6 +33,13 @@ public record DivergentReplies(ReplayPlan plan, RunResult result) {
   private static final Predicate<String> IS_DATA =
       Pattern.compile(".*\\p{N}.*|(?=.*\\p{Ll})(?=(.*\\p{Lu}){4}).{12,}").asMatchPredicate();
 
+  /** A run of Base64 characters that is not part of a URL or of a longer token. */
+  private static final Pattern BASE64_RUN =
+      Pattern.compile("(?<![\\w+/.:-])(?!/)[A-Za-z0-9+/]{22,}+={0,2}+(?![\\w.-])");
+
+  private static final Pattern CASE_CHANGE = Pattern.compile("[a-z][A-Z]|[A-Z][a-z]");
+  private static final int MIN_CASE_CHANGE_COUNT = 4;
+
   /** Returns the route of such a stub. */
   public Optional<String> findRoute() {
     List<RunStep> calls = listStatefulCalls();
@@ -102,10 +109,17 @@ public record DivergentReplies(ReplayPlan plan, RunResult result) {
   }
 
   private static List<String> listWords(String value, Predicate<String> isEcho) {
+    String text = BASE64_RUN.matcher(value).replaceAll(run -> isBase64Id(run.group()) ? "" : "$0");
     return Tokens.streamWords(
-            TOKEN.matcher(value).replaceAll(token -> IS_DATA.test(token.group()) ? "" : "$0"))
+            TOKEN.matcher(text).replaceAll(token -> IS_DATA.test(token.group()) ? "" : "$0"))
         .filter(isEcho.negate())
         .toList();
+  }
+
+  /** The signs + and / would split such an id into tokens, of which some look like words. */
+  private static boolean isBase64Id(String run) {
+    return run.length() % 4 == 0
+        && CASE_CHANGE.matcher(run).results().count() >= MIN_CASE_CHANGE_COUNT;
   }
 
   /** Whether one instruction compared both values, with different results, as for a rank. */

@@ -35,6 +35,23 @@ class DivergentRepliesTest {
     assertThat(findRoute(firstReply, secondReply, List.of()).isPresent()).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "Uuag1LuByRx9e6j5/Onim/ru9pO4ZVKnJ2Qz, eftixk72aD6Ap51T+nqcoF/8eFidJG9ZrqPw, false",
+    "s=hK3vQ8mZp/wRt/Y7cLx2NdVb9sGa4Q==; Path=/, s=Jw5nXc1Tq+Ab/k8RzM3yHf6uPe0LdA==; Path=/, false",
+    "hK3vQ8mZp/wRt/Y7cLx2NdVb granted, Jw5nXc1Tq+Ab/k8RzM3yHf6u refused, true",
+    "/claims/3MmlLrLkdIwHu7ix/granted, /claims/9QwErTyUiOpAsDfG/refused, true",
+    "http://gate/3MmlLrLkdIwHu7ixQ/granted, http://gate/9QwErTyUiOpAsDfGh/refused, true",
+    "seats/claims/1234567/granted, seats/claims/1234567/refused, true"
+  })
+  void lettersInsideABase64IdAreNoDecision(
+      String firstValue, String secondValue, boolean expected) {
+    assertThat(
+            findRoute("{'ref':'" + firstValue + "'}", "{'ref':'" + secondValue + "'}", List.of())
+                .isPresent())
+        .isEqualTo(expected);
+  }
+
   @Test
   void numberCountsIfTheCodeBranchesOnIt() {
     assertThat(
