@@ -19,7 +19,7 @@ public enum CodeOwner {
           org.LatencyUtils. com.fasterxml. tools.jackson. org.yaml. com.github.luben.
           com.github.benmanes. com.alibaba.druid. datadog. com.newrelic. org.jacoco. com.intellij.
           reactor.core.publisher.MonoCompletionStage$MonoCompletionStageSubscription
-          com.mongodb. org.bson. zipkin2.
+          com.mongodb. org.bson. org.json. zipkin2.
           kotlinx.coroutines.internal. kotlinx.coroutines.scheduling. kotlinx.coroutines.DefaultExecutor
           kotlinx.coroutines.CancellableContinuationImpl kotlinx.coroutines.ResumeUndispatchedRunnable
           kotlinx.coroutines.TimeoutCoroutine
