@@ -47,8 +47,13 @@ public final class Wallets {
 
   public static String depositInSql(HttpServletRequest request, HttpServletResponse response)
       throws SQLException, InterruptedException {
+    return depositInPool(Database.POOL, request);
+  }
+
+  static String depositInPool(HikariDataSource pool, HttpServletRequest request)
+      throws SQLException, InterruptedException {
     int id = Integer.parseInt(request.getParameter("id"));
-    try (Connection connection = Database.POOL.getConnection();
+    try (Connection connection = pool.getConnection();
         PreparedStatement select =
             connection.prepareStatement("SELECT balance FROM wallet WHERE id = ?");
         PreparedStatement update =

@@ -12,6 +12,7 @@ import java.util.Properties;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,12 @@ final class CatalogAccount implements CatalogConnector {
   private static final long IDLE_TIMEOUT_MILLIS = 300_000;
   private static final int VALIDATION_TIMEOUT_SECONDS = 5;
   private static final Pattern PASSWORD_OPTION = Pattern.compile("(?i)password\\d?=[^&]*");
+
+  /** Connections that differ in one of these cannot share a {@link ServerDescription}. */
+  private static final Pattern SESSION_PROPERTY =
+      Pattern.compile(
+          "(?i)currentSchema|options|sessionVariables|initSql|transactionIsolation|jdbcCompliantTruncation|\\w*timezone\\w*");
+
   private static final Map<List<String>, CatalogAccount> ACCOUNTS = new ConcurrentHashMap<>();
 
   private final JdbcUrl url;
@@ -67,8 +74,17 @@ final class CatalogAccount implements CatalogConnector {
     return ACCOUNTS.computeIfAbsent(
         List.of(
             PASSWORD_OPTION.matcher(text).replaceAll(""),
-            properties == null ? "" : properties.getProperty("user", "")),
+            properties == null ? "" : properties.getProperty("user", ""),
+            properties == null ? "" : formatSessionProperties(properties)),
         key -> new CatalogAccount(url));
+  }
+
+  private static String formatSessionProperties(Properties properties) {
+    return properties.stringPropertyNames().stream()
+        .filter(SESSION_PROPERTY.asMatchPredicate())
+        .sorted()
+        .map(name -> name + "=" + properties.getProperty(name))
+        .collect(Collectors.joining("&"));
   }
 
   LoginRetry getRetry() {

@@ -13,6 +13,8 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Properties;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -55,6 +57,37 @@ class ServerMonitorIT {
             .until(() -> monitor.checkIdentity(endpoint, false) && !endpoint.isPromotable());
         assertThat(monitor.checkIdentity(endpoint, true)).isTrue();
       }
+    }
+  }
+
+  @Test
+  void poolsWithOneUrlKeepTheSchemasOfTheirProperties(@TempDir Path directory) throws Exception {
+    var unused = new JdbcRecorder(directory);
+    try (StoreSet stores = SqlFixture.createStores(directory)) {
+      String text = LocalServers.startDatabase(stores, "postgresql");
+      List<String> schemas = List.of("public", "information_schema");
+      List<ServerMonitor> monitors = new ArrayList<>();
+      for (String schema : schemas) {
+        Properties properties = new Properties();
+        properties.setProperty("user", SqlSession.SANDBOX_USER);
+        properties.setProperty("currentSchema", schema);
+        CatalogAccount account =
+            CatalogAccount.getAccount(JdbcUrl.parseUrl(text), text, properties);
+        account.noteServiceLogin(new CatalogLogin(DriverManager.getDriver(text), text, properties));
+        monitors.add(account.getServerMonitor());
+      }
+
+      await()
+          .atMost(TIMEOUT)
+          .until(
+              () -> {
+                monitors.forEach(ServerMonitor::requestProbe);
+                return monitors.stream().allMatch(monitor -> monitor.getDescription() != null);
+              });
+
+      assertThat(monitors)
+          .map(monitor -> monitor.getDescription().server().schema())
+          .isEqualTo(schemas);
     }
   }
 }
