@@ -39,6 +39,27 @@ public final class Wallets {
     }
   }
 
+  /** Spends one credit, and lets two concurrent requests spend the last one. */
+  public static String spendInRedis(HttpServletRequest request, HttpServletResponse response)
+      throws InterruptedException {
+    String key = "wallet:" + request.getParameter("id");
+    try (Jedis redis = connectRedis()) {
+      if (Long.parseLong(redis.get(key)) < 1) {
+        response.setStatus(409);
+        return "empty";
+      }
+      Thread.sleep(400);
+      redis.decr(key);
+      return "spent";
+    }
+  }
+
+  public static String writeRedis(HttpServletRequest request, HttpServletResponse response) {
+    try (Jedis redis = connectRedis()) {
+      return redis.set("banner:1", "sale");
+    }
+  }
+
   public static String readRedis(HttpServletRequest request, HttpServletResponse response) {
     try (Jedis redis = connectRedis()) {
       return String.valueOf(redis.get("banner:1"));

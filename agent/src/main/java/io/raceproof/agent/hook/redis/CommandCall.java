@@ -194,7 +194,7 @@ final class CommandCall implements RedisCall, ContentSource {
     }
     if (probeReply != null) {
       answeredProbe = new AnsweredProbe(endpoint, probe, probeReply);
-      completeProbe(probeReply);
+      completeProbe(probe, probeReply);
     } else {
       submitTtlProbe(connection, command);
     }
@@ -212,17 +212,23 @@ final class CommandCall implements RedisCall, ContentSource {
   /** An absent key shows nothing, because the command or a later one may have deleted it. */
   private void collectTtlProbe() {
     SentProbe sent = asyncTtlProbe;
-    RedisValue probeReply =
-        sent != null && sent.connection().awaitProbe(sent.probe()) ? sent.probe().getReply() : null;
+    if (sent == null || !sent.connection().awaitProbe(sent.probe())) {
+      return;
+    }
+    RedisValue probeReply = sent.probe().getReply();
     if (probeReply instanceof RedisValue.ErrorReply
         || (probeReply instanceof RedisValue.Int && probeReply.asLong() != ABSENT_KEY_TTL)) {
-      completeProbe(probeReply);
+      completeProbe(sent.probe().getCommand(), probeReply);
     }
   }
 
-  private void completeProbe(RedisValue probeReply) {
+  private void completeProbe(RedisCommand probe, RedisValue probeReply) {
     if (probeReply instanceof RedisValue.ErrorReply error) {
-      PreImageSampler.reportRefusal(endpoint, error);
+      if (RedisScripts.isScript(probe)) {
+        PreImageSampler.reportRefusal(endpoint, error);
+      } else {
+        PreImageSampler.reportTtlRefusal(endpoint, error);
+      }
     } else if (probeReply instanceof RedisValue.Int) {
       probedTtlMillis = probeReply.asLong();
     } else {

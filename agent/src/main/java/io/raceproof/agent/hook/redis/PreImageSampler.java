@@ -35,6 +35,9 @@ final class PreImageSampler {
       !AgentRuntime.getBackend().isReplay() && AgentSettings.arePreImagesEnabled();
   private static final Map<InetSocketAddress, Long> RETRY_SECONDS = new ConcurrentHashMap<>();
 
+  /** Apart from {@link #RETRY_SECONDS}, because a user without scripts may still run PTTL. */
+  private static final Map<InetSocketAddress, Long> TTL_RETRY_SECONDS = new ConcurrentHashMap<>();
+
   private static final TtlEstimator TTLS = new TtlEstimator();
   private static volatile Budget budget = new Budget(0, new ConcurrentHashMap<>());
 
@@ -53,6 +56,8 @@ final class PreImageSampler {
       return null;
     }
     boolean opaque = PreImageProbe.isOpaqueRead(command);
+    boolean scripted =
+        opaque || PreImageProbe.isBlindWrite(command) || PreImageProbe.isMemberCount(command);
 
     Budget current = budget;
     if (current.second != second) {
@@ -60,16 +65,15 @@ final class PreImageSampler {
       budget = current;
     }
     boolean sampled =
-        RETRY_SECONDS.getOrDefault(endpoint.getAddress(), 0L) <= second
+        (scripted ? RETRY_SECONDS : TTL_RETRY_SECONDS).getOrDefault(endpoint.getAddress(), 0L)
+                <= second
             && current.countsBySite.merge(siteHash, 1, Integer::sum)
                 <= (opaque ? OPAQUE_READS_PER_SECOND : OTHER_COMMANDS_PER_SECOND);
     if (!sampled) {
       EXHAUSTED_BUDGETS.set(cacheIndex, siteHash + second);
       return null;
     }
-    return opaque || PreImageProbe.isBlindWrite(command) || PreImageProbe.isMemberCount(command)
-        ? PreImageProbe.createProbe(command)
-        : PreImageProbe.createTtlProbe(command);
+    return scripted ? PreImageProbe.createProbe(command) : PreImageProbe.createTtlProbe(command);
   }
 
   /**
@@ -111,11 +115,27 @@ final class PreImageSampler {
   }
 
   static void reportRefusal(RedisEndpoint endpoint, RedisValue.ErrorReply error) {
+    startBackoff(RETRY_SECONDS, endpoint, error);
+  }
+
+  static void reportTtlRefusal(RedisEndpoint endpoint, RedisValue.ErrorReply error) {
+    startBackoff(TTL_RETRY_SECONDS, endpoint, error);
+    // The script runs PTTL too, and an asynchronous PTTL may stand for it.
+    RETRY_SECONDS.merge(
+        endpoint.getAddress(),
+        TTL_RETRY_SECONDS.getOrDefault(endpoint.getAddress(), 0L),
+        Math::max);
+  }
+
+  private static void startBackoff(
+      Map<InetSocketAddress, Long> retrySeconds,
+      RedisEndpoint endpoint,
+      RedisValue.ErrorReply error) {
     String code = error.message().split(" ", 2)[0];
     if (RedisSession.isRedirection(error) || TRANSIENT_CODES.contains(code)) {
       return;
     }
-    RETRY_SECONDS.put(endpoint.getAddress(), budget.second + REFUSAL_BACKOFF_SECONDS);
+    retrySeconds.put(endpoint.getAddress(), budget.second + REFUSAL_BACKOFF_SECONDS);
     AgentRuntime.getBackend().countUnwatched("redis", "pre-image probe refused: " + code);
   }
 

@@ -14,6 +14,7 @@ import io.raceproof.stores.redis.model.RedisCommand;
 import io.raceproof.stores.redis.model.RedisValue;
 import java.net.InetSocketAddress;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -37,6 +38,20 @@ class PreImageSamplerTest implements Backend {
     PreImageSampler.reportRefusal(endpoint, new RedisValue.ErrorReply(code + " refused"));
 
     assertThat(PreImageSampler.sampleProbe(endpoint, site, WRITE) != null).isEqualTo(expectsProbe);
+  }
+
+  @Test
+  void refusedScriptLeavesTheTtlProbes() {
+    AgentRuntime.initialize(this, Redactor.DISABLED, SiteCapture.StackWeaver.NONE);
+    RedisEndpoint endpoint = new RedisEndpoint(InetSocketAddress.createUnresolved("acl", 6379), 0);
+    Site site = Site.of("shop", "GET", List.of());
+    RedisCommand read = RedisCommand.of("GET", "stock");
+    assertThat(PreImageSampler.sampleProbe(endpoint, site, WRITE)).isNotNull();
+
+    PreImageSampler.reportRefusal(endpoint, new RedisValue.ErrorReply("NOPERM eval"));
+
+    assertThat(PreImageSampler.sampleProbe(endpoint, site, read))
+        .isEqualTo(RedisCommand.of("PTTL", "stock"));
   }
 
   @Override
