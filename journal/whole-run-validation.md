@@ -27,6 +27,29 @@ A slice answers most calls from one recording. Those replies are right for produ
 
 ## Cost
 
+### Depth 30, on a machine of its own
+
+`bin/fleet verify --depth 30 --seed 1 --seconds 8 --timeout 130`, with the four flows of [slicing.md](../docs/slicing.md#time-to-report) and `RACEPROOF_SANDBOX_LOG=jobs`, under a limit of 185 s for each run.
+`16e159c7` and `67d68a61` alternated three times, without a warm-up, on a 32-core AMD EPYC virtual machine that ran nothing else. Times to report count from the first harm. The lost write is `stock/write-back`, and the oversell is `layered-unit/unguarded`.
+
+| Run | Build | Lost write | Its validation | Oversell | Its validation | Jobs still queued | CPU-s of the run | Seconds that the virtual CPUs waited for the host |
+|---|---|---|---|---|---|---|---|---|
+| 1 | `16e159c7` | reported, time lost | | reported, time lost | | 231 | 1,562 | 2,228 |
+| 2 | `67d68a61` | 74.6 s | 33.6 s, 32 processes | **pending** | 72.1 s, 30 processes | 11 | 1,782 | 121 |
+| 3 | `16e159c7` | 18.5 s | | 23.9 s | | 6 | 1,240 | 35 |
+| 4 | `67d68a61` | 87.5 s | 49.2 s, 31 processes | **pending** | 70.0 s, 31 processes | 17 | 1,886 | 70 |
+| 5 | `16e159c7` | 16.8 s | | 20.9 s | | 5 | 1,081 | 0 |
+| 6 | `67d68a61` | 70.3 s | 35.6 s, 32 processes | **pending** | 86.6 s, 30 processes | 14 | 1,789 | 2 |
+
+Run 1 had a contended host, and reached the limit before it wrote its score. Its row comes from the progress lines.
+
+- The lost write takes about four times as long. Its validation accounts for 34 to 49 s of the added 52 to 71 s. The rest was not traced.
+- All six validations passed. On four shared cores, the build before `d6471f99` had vetoed the oversell after 19 s, so that correction holds for this seed.
+- The oversell still had [no report at the timeout](bugs/deep-oversell-unreported-at-timeout.md), in any run of the new build.
+- No report was false, but that says little about the twins: `layered-unit/sibling-compensates` was pending in all five scored runs. `layered-debit/caller-lock` was refuted in runs 3 and 5, and pending in all three of the new build.
+
+### Depth 15, on shared cores
+
 `bin/fleet verify --depth 15 --services 15 --seed 1 --seconds 15 --trial-rate 0.3`, with the four flows of [slicing.md](../docs/slicing.md#time-to-report), on four cores and two slots.
 Other builds and tests shared those cores, the more so in the new build's runs, so the times are upper bounds and no fair comparison. Each row is one run.
 
@@ -36,8 +59,7 @@ Other builds and tests shared those cores, the more so in the new build's runs, 
 | With the validation | 2 of 2 | 0 | 168 s | not logged | 16 and 213; 14 and 299 |
 | With the validation, a later commit | 2 of 2 | 0 | 185 s | 25 s and 24 s, with 15 and 16 processes | |
 
-At depth 30, a first run overloaded the four cores and left every window incomplete. Two lighter runs had only the two bugs, and there is none of the old build. The lost write's validation passed in 42 s and 54 s, with 30 processes.
-The first run vetoed the oversell after 19 s, and the second had the correction above. The oversell's had not ended after 115 s, when the run was stopped, so the correction is unconfirmed.
+### Other costs
 
 A replay that already runs all of its services pays nothing. With one added service, a validation took 3 s.
 The oversell, which the cut used to prove, is now searched and minimized on its whole path. It kept 114 original words instead of 46, because its bundle has the whole traces.
