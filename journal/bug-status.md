@@ -5,8 +5,8 @@ The table has the bugs that were known at `16e159c7`, and all that were found in
 
 | State | Meaning | Rows |
 |---|---|---|
-| Fixed | The named test guards the fix | 119 |
-| Open | The named test or case is expected to fail, and a named command has shown the bug. A bug that is partly fixed is open, with what remains | 266 |
+| Fixed | The named test guards the fix | 120 |
+| Open | The named test or case is expected to fail, and a named command has shown the bug. A bug that is partly fixed is open, with what remains | 267 |
 | No possible fix | A journal entry shows that | 0 |
 | Scope | A [limit](../docs/limits.md) that breaks no promise | 10 |
 
@@ -423,6 +423,8 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | fixes-32 | A redelivery after a crash or rebalance, and a plain loop's retry from memory, are not seen | Open | None | [ignored-redelivery](bugs/ignored-redelivery.md) |
 | fixes-33 | A candidate does not wait for a timer that has not fired, or a queue that no worker has polled | Open | None | [background-work-counted-as-finished](bugs/background-work-counted-as-finished.md) |
 | fixes-34 | A repair by a stored routine or `COPY` is not seen | Open | None | [unrecorded-repair-jobs](bugs/unrecorded-repair-jobs.md) |
+| fixes-35 | The validation vetoed a real oversell at depth 30 | Open | `bin/time-to-report 420 --depth 30 --services 30 --seed 1 --seconds 15 --trial-rate 0.2 --checkout-rate 0.2 --flows stock/write-back,layered-unit/unguarded` | Its likely cause is corrected, but no run has confirmed that ([whole-run-validation](whole-run-validation.md)) |
+| fixes-36 | After the fix of proofs-13, no oversell was proven on a Redis client's event loop | Fixed | `RedisSafetyIT.commandOfAnEventLoopHasTheTtlOfItsKey`, `ReactiveReplayIT` | [event-loop-ttl](bugs/event-loop-ttl.md) |
 
 ## Leads
 
@@ -453,6 +455,9 @@ These are suspicions from reading the code, or single observations without a con
 | Verdicts | Stubs ignore request headers, and `CallArguments.maskIds` takes any `INCR` result for an id |
 | Verdicts | A correct index whose reader verifies each entry was reported. Its flow was kept back |
 | Verdicts | A request that overwrites its own message's consumer on a `business` key was only an anomaly, in an order that production had not run (once) |
+| Redaction | In malformed JSON, the pass that replaces known secrets misses a value that `16e159c7` replaced, so a copy without its name might stay in clear ([review](review-of-agent-tests.md#the-redaction-digest)) |
+| Agent | An `@After` advice with both `@Thrown` and arguments gives a `VerifyError` beside a `skipBody` advice |
+| Collectors | Recovery after a cut-off took 20, 27 and 29 s in the failover benchmark, against 22 s three times on `16e159c7` |
 | Faults | Five of 15 fault scenarios failed on eight shared cores, one with an acknowledged race that had no finding. All passed with the same seeds on cores of their own |
 
 The testers did not run these:
