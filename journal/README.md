@@ -152,6 +152,7 @@ Each entry records one design decision or measurement: the problem, the options 
 - [What is promised, and what the fault test checks](promise-list.md)
 - [Independent check of the changes since 3e4ec1ee](independent-checks.md)
 - [Review of changed tests](test-review.md)
+- Reviews of the tests that changed after 16e159c7: [the agent](review-of-agent-tests.md), [the controller](review-of-controller-tests.md) and [verdicts](review-of-verdict-tests.md)
 - [Review of sampled classes and order-dependent stubs](review-of-sampling-and-stubs.md)
 - [One pool for all tests](test-pool.md)
 - [One script starts every store](store-script.md)

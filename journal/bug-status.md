@@ -5,12 +5,12 @@ The table has the bugs that were known at `16e159c7`, and all that were found in
 
 | State | Meaning | Rows |
 |---|---|---|
-| Fixed | The named test guards the fix | 120 |
-| Open | The named test or case is expected to fail, and a named command has shown the bug. A bug that is partly fixed is open, with what remains | 267 |
+| Fixed | The named test guards the fix | 125 |
+| Open | The named test or case is expected to fail, and a named command has shown the bug. A bug that is partly fixed is open, with what remains | 275 |
 | No possible fix | A journal entry shows that | 0 |
 | Scope | A [limit](../docs/limits.md) that breaks no promise | 10 |
 
-169 open rows have no failing test, case or command. Some rows are duplicates, and the README's [known issues](../README.md#known-issues) merge them.
+171 open rows have no failing test, case or command. Some rows are duplicates, and the README's [known issues](../README.md#known-issues) merge them.
 
 | Ids | Origin |
 |---|---|
@@ -18,6 +18,7 @@ The table has the bugs that were known at `16e159c7`, and all that were found in
 | X, T, U, N, W | Known before: collapses, late reports, undecided races, wrong counts, and weakened tests or unexplained failures |
 | An area and a number | A tester's find |
 | review | A review of the design, by reading |
+| check | A tester's find in the fixes |
 | fixes | Found while fixing, mostly by reading: narrower forms of a fixed bug, and costs of its fix |
 
 A name with a slash is a group of [`cases/run-groups`](../cases/README.md), and a name in parentheses after a test is its `@KnownBug` mark.
@@ -423,8 +424,21 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | fixes-32 | A redelivery after a crash or rebalance, and a plain loop's retry from memory, are not seen | Open | None | [ignored-redelivery](bugs/ignored-redelivery.md) |
 | fixes-33 | A candidate does not wait for a timer that has not fired, or a queue that no worker has polled | Open | None | [background-work-counted-as-finished](bugs/background-work-counted-as-finished.md) |
 | fixes-34 | A repair by a stored routine or `COPY` is not seen | Open | None | [unrecorded-repair-jobs](bugs/unrecorded-repair-jobs.md) |
-| fixes-35 | The validation vetoed a real oversell at depth 30 | Open | `bin/time-to-report 420 --depth 30 --services 30 --seed 1 --seconds 15 --trial-rate 0.2 --checkout-rate 0.2 --flows stock/write-back,layered-unit/unguarded` | Its likely cause is corrected, but no run has confirmed that ([whole-run-validation](whole-run-validation.md)) |
+| fixes-35 | With the validation, a real oversell at depth 30 has no report 130 s after the traffic | Open | `bin/fleet verify --depth 30`, as in `docs/slicing.md` | [deep-oversell-unreported-at-timeout](bugs/deep-oversell-unreported-at-timeout.md). An earlier wrong veto did not recur in three runs |
 | fixes-36 | After the fix of proofs-13, no oversell was proven on a Redis client's event loop | Fixed | `RedisSafetyIT.commandOfAnEventLoopHasTheTtlOfItsKey`, `ReactiveReplayIT` | [event-loop-ttl](bugs/event-loop-ttl.md) |
+| check-1 | Of two merged backups, the older one's decision wins | Fixed | `ForeignRecordsTest`, `finds/operator/merge-older-decision` | [merge-kept-an-older-decision](bugs/merge-kept-an-older-decision.md) |
+| check-2 | A queued, refunded duplicate is reported after the collectors' logs are lost | Open | `open/operator/restore-without-refund` | [refund-lost-in-a-restore](bugs/refund-lost-in-a-restore.md). A merge now keeps the refunds that were found, but an empty log still counts as no refund |
+| check-3 | Merging an older backup brings back a deleted finding | Open | `open/operator/merge-older-deletion` | [merge-revives-a-deleted-finding](bugs/merge-revives-a-deleted-finding.md) |
+| check-4 | After a node's pause, a client without `revision` gets status 409 | Open | `open/operator/decisions-after-pause` | [conflict-after-a-pause](bugs/conflict-after-a-pause.md) |
+| check-5 | In a rolling upgrade from `16e159c7`, 15 races were reported late, some after 485 s | Open | `bin/fault-test --scenario upgrade --decisions --events-per-second 1000 --seed 7` | One run at a load average of 130 to 196. Load is the likely cause, but is not shown to be |
+| check-6 | Pools with one URL get the last pool's schema | Fixed | `ServerMonitorIT`, `finds/clients/schema-property` | [schema-of-another-pool](bugs/schema-of-another-pool.md) |
+| check-7 | An oversell is only an anomaly if the Redis user may not run scripts | Fixed | `PreImageSamplerTest.refusedScriptLeavesTheTtlProbes`, `finds/clients/redis-without-scripts` | [ttl-without-scripts](bugs/ttl-without-scripts.md) |
+| check-8 | An oversell, or a lost write that keeps its key's time to live, is only an anomaly if the agent cannot send `PTTL` | Open | None | Found by reading. A cost of the fix of proofs-13 |
+| check-9 | A random Base64 header of a provider vetoes a double charge | Fixed | `DivergentRepliesTest`, `finds/slices/base64-header` | [base64-id-vetoes-a-report](bugs/base64-id-vetoes-a-report.md) |
+| check-10 | A branch of the org.json parser makes an oversell an anomaly | Fixed | `ComparisonTransformerTest` | [parser-branch-is-a-reaction](bugs/parser-branch-is-a-reaction.md) |
+| check-11 | An oversell is only an anomaly if its reply holds the stock, and its code branches on that number for a log line | Open | `open/slices/sold-out-log` | [log-branch-is-a-reaction](bugs/log-branch-is-a-reaction.md) |
+| check-12 | A double charge is only an anomaly if its replies share a merchant's id | Open | `open/slices/merchant-id` | [shared-id-is-one-receipt](bugs/shared-id-is-one-receipt.md) |
+| check-13 | No test covers the choice of the leader's bulk queues, `CpuSaturation`, or the analysis backlog's bound in seconds | Open | None | [review-of-controller-tests](review-of-controller-tests.md) |
 
 ## Leads
 
@@ -458,6 +472,15 @@ These are suspicions from reading the code, or single observations without a con
 | Redaction | In malformed JSON, the pass that replaces known secrets misses a value that `16e159c7` replaced, so a copy without its name might stay in clear ([review](review-of-agent-tests.md#the-redaction-digest)) |
 | Agent | An `@After` advice with both `@Thrown` and arguments gives a `VerifyError` beside a `skipBody` advice |
 | Collectors | Recovery after a cut-off took 20, 27 and 29 s in the failover benchmark, against 22 s three times on `16e159c7` |
+| Sandbox | A start fails with "Can't open overlay source" if an entry of `/tmp` vanishes after the mount plan has listed it, also on `16e159c7` |
+| Refunds | `LaterCallService` calls a search complete after ten minutes although an emitter is silent. Its one thread may outlast the log's retention in a wave of over 1,000 candidates |
+| Collectors | An abandoned heartbeat lingers for 10 s, and may deliver old registrations or retirements out of order |
+| Restores | A backup whose voters have all been replaced is merged into its own history, and may revive a decision that was undone before format 5 |
+| Stores | With a replica as the first host of a MySQL URL, the agent may log in once a second for good |
+| Verdicts | The lost update of `schema-property` in `cases/finds/clients` is only an anomaly, even on a `business` key and on `16e159c7` |
+| Verdicts | Parsers that `CodeOwner` lacks, such as fastjson or Moshi, should act as in check-10. A header that names its host in words, or has unpadded Base64, should veto a report as in check-9 |
+| Verdicts | `IdempotencyKeys` joins nested matches in order, so a reordered batch may be a false report. Hosts that differ only in digits share their keys, so a double charge at two providers may be refuted |
+| Reruns | `SecondInstance.describeCommands` ignores calls, so an idempotency key with an unrecognized per-instance setting may be `fixed` |
 | Faults | Five of 15 fault scenarios failed on eight shared cores, one with an acknowledged race that had no finding. All passed with the same seeds on cores of their own |
 
 The testers did not run these:

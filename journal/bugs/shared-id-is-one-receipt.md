@@ -1,0 +1,7 @@
+# A merchant's id makes two charges count as one receipt
+
+- **Found by:** a model tester, in the fixes of `16e159c7` (check-12 in [the list](../bug-status.md)).
+- **How it showed:** Each reply had its own `payment_id` and the same `merchant_id`. `16e159c7` reported the double charge, and it is now an anomaly unless the effect is `repeatable`.
+- **Cause:** `Receipts.haveOwnReceipts` takes a shared id for one receipt, to spare [deduplicated calls](deduplicated-calls.md).
+- **Fix:** none yet.
+- **Case:** `open/slices/merchant-id`.
