@@ -5,12 +5,12 @@ The table has the bugs that were known at `16e159c7`, and all that were found in
 
 | State | Meaning | Rows |
 |---|---|---|
-| Fixed | The named test guards the fix | 125 |
-| Open | The named test or case is expected to fail, and a named command has shown the bug. A bug that is partly fixed is open, with what remains | 275 |
+| Fixed | The named test guards the fix | 126 |
+| Open | The named test or case is expected to fail, and a named command has shown the bug. A bug that is partly fixed is open, with what remains | 278 |
 | No possible fix | A journal entry shows that | 0 |
 | Scope | A [limit](../docs/limits.md) that breaks no promise | 10 |
 
-171 open rows have no failing test, case or command. Some rows are duplicates, and the README's [known issues](../README.md#known-issues) merge them.
+172 open rows have no failing test, case or command. Some rows are duplicates, and the README's [known issues](../README.md#known-issues) merge them.
 
 | Ids | Origin |
 |---|---|
@@ -270,7 +270,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | operator-5 | The same as history-7 | Open | `open/operator/withdrawal-beside-failure` | |
 | operator-6 | A backup does not open under the Helm chart's node ids | Fixed | `RestoreTest`, `ReleasedDataTest`, `finds/operator/chart-migration` | [restore-after-empty-start](bugs/restore-after-empty-start.md) |
 | operator-7 | A node does not reload when an `include` directory appears | Fixed | `CatalogFilesTest`, `finds/operator/include-directory` | [include-directory](bugs/include-directory.md) |
-| operator-8 | A repaired report is never withdrawn if the collectors start after the controllers | Fixed | `RecheckTest`, `open/operator/withdrawal-after-restart` | [recheck-before-sites](bugs/recheck-before-sites.md). The case has not been rerun |
+| operator-8 | A repaired report is never withdrawn if the collectors start after the controllers | Fixed | `RecheckTest`, `finds/operator/withdrawal-after-restart` | [recheck-before-sites](bugs/recheck-before-sites.md) |
 | operator-9 | `emitters watch` never retires a pod with a namesake | Fixed | `EndedEmitterFinderTest`, `finds/operator/watch-namesake` | [pod-namesake](bugs/pod-namesake.md) |
 | operator-10 | `emitters sync` retires healthy emitters if its clock is ahead | Fixed | `MembershipTest`, `finds/operator/sync-clock-ahead` | [sync-clock-ahead](bugs/sync-clock-ahead.md) |
 | slices-1 | A double charge is `refuted`, because its duplicate check looks like a cache | Fixed | `InertKeysTest`, `finds/slices/async-charge`, `finds/slices/get-effect` | [slice-clears-what-it-omits](bugs/slice-clears-what-it-omits.md) |
@@ -369,7 +369,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | messaging-11 | A gRPC password field that the callee's schema lacks is recorded in clear | Fixed | `ProtobufMessagesTest`, `finds/messaging/grpc-newer-field` | [grpc-values-without-names](bugs/grpc-values-without-names.md) |
 | messaging-12 | The agent's header takes a Kafka record over `max.request.size` | Fixed | `SendTest`, `finds/messaging/record-size-limit` | [record-size-limit](bugs/record-size-limit.md) |
 | operations-1 | A double charge is never reported if the service later updates the stored charge | Open | `open/operator/charge-then-description` | [update-taken-for-refund](bugs/update-taken-for-refund.md) |
-| operations-2 | A double charge is never replayed after minutes of refunded ones | Fixed | `RecheckTest`, `open/operator/charge-after-refunded-charges` | [backoff-after-refunds](bugs/backoff-after-refunds.md). The case has not been rerun |
+| operations-2 | A double charge is never replayed after minutes of refunded ones | Fixed | `RecheckTest`, `finds/operator/charge-after-refunded-charges` | [backoff-after-refunds](bugs/backoff-after-refunds.md) |
 | operations-3 | Accepting a duplicate at one third party silences double charges at another | Open | `open/operator/decision-covers-other-host` | [decision-covers-another-host](bugs/decision-covers-another-host.md) |
 | operations-4 | A backup that a snapshot has overtaken cannot be restored | Fixed | `LogGapTest`, `finds/operator/backup-during-snapshot` | [backup-gap](bugs/backup-gap.md) |
 | operations-5 | A backup from before a controller's replacement does not start | Open | `open/operator/restore-after-replacement`, `open/operator/restore-after-one-replacement` | [restore-with-replaced-voters](bugs/restore-with-replaced-voters.md) |
@@ -439,6 +439,10 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | check-11 | An oversell is only an anomaly if its reply holds the stock, and its code branches on that number for a log line | Open | `open/slices/sold-out-log` | [log-branch-is-a-reaction](bugs/log-branch-is-a-reaction.md) |
 | check-12 | A double charge is only an anomaly if its replies share a merchant's id | Open | `open/slices/merchant-id` | [shared-id-is-one-receipt](bugs/shared-id-is-one-receipt.md) |
 | check-13 | No test covers the choice of the leader's bulk queues, `CpuSaturation`, or the analysis backlog's bound in seconds | Open | None | [review-of-controller-tests](review-of-controller-tests.md) |
+| check-14 | A reader's probe that gets no response gives a false report | Fixed | `ProbeRunnerTest` | [unanswered-probe](bugs/unanswered-probe.md) |
+| check-15 | A run may end while a process opens its first store connection, and a probe's other doubts are dropped | Open | None | [unanswered-probe](bugs/unanswered-probe.md) |
+| check-16 | A real bug, `artworkreferences`, was refuted in one of two runs | Open | `corpus/verify --set 6` | The cause is not shown |
+| check-17 | At a load average near 300, late batches left 16 of 45 bugs `incomplete` | Open | `corpus/verify --set 5` | The cause is not shown. A run at a load average near 100 reproduced 44 |
 
 ## Leads
 

@@ -19,6 +19,7 @@ import io.raceproof.protocol.run.StoreState;
 import io.raceproof.replay.plan.Planner;
 import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.schedule.RunContext;
+import io.raceproof.replay.schedule.RunResult;
 import io.raceproof.replay.schedule.Schedule;
 import io.raceproof.replay.schedule.Scheduler;
 import io.raceproof.stores.api.Seed;
@@ -125,11 +126,20 @@ final class ProbeRunner {
       throw new SandboxException(
           "The catalog has no entry for the reader " + root.origin().service(), "");
     }
-    return Scheduler.executeSchedule(
+    return requireAnswer(
+        root,
+        Scheduler.executeSchedule(
             context.withPlan(plan).withSeed(new PreparedSeed(seed, () -> {})),
             Schedule.ofReference(List.of(0)).withPerturbation(perturbation),
-            false)
-        .run();
+            false));
+  }
+
+  /** A run that ends before the response would otherwise pass for one with another response. */
+  static Run requireAnswer(Event root, RunResult result) {
+    if (result.isUnanswered(root)) {
+      throw new UnansweredProbeException(root.site());
+    }
+    return result.run();
   }
 
   /** Lists the recorded events that a run of {@code probe} would execute on its recorded path. */

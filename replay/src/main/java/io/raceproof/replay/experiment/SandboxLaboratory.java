@@ -145,16 +145,26 @@ public final class SandboxLaboratory implements Laboratory {
 
   private Optional<Run> tryExperiment(Experiment experiment) {
     try {
-      Run run = performExperiment(experiment);
+      Run run = performWithRetry(experiment);
       if (isAnsweredFromMemory(experiment, run) && cacheRestartCount++ < MAX_CACHE_RESTART_COUNT) {
         context.testbed().restartProcessesWithSpares();
-        run = performExperiment(experiment);
+        run = performWithRetry(experiment);
       }
       return Optional.of(run);
-    } catch (SandboxException | LiveSetGrewException | IOException e) {
+    } catch (SandboxException | UnansweredProbeException | LiveSetGrewException | IOException e) {
       // A store may refuse an edit, as when it violates a constraint.
       LOGGER.debug("{} failed: {}", experiment, e.toString());
       return Optional.empty();
+    }
+  }
+
+  /** A probe may end early while its process opens the first connection to a store. */
+  private Run performWithRetry(Experiment experiment) throws IOException {
+    try {
+      return performExperiment(experiment);
+    } catch (UnansweredProbeException e) {
+      LOGGER.debug("Repeating {}: {}", experiment, e.getMessage());
+      return performExperiment(experiment);
     }
   }
 

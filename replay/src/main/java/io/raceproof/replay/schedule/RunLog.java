@@ -153,8 +153,12 @@ final class RunLog {
 
   /** Whether the recorded entry {@code root} has a response that this run has not yet given. */
   boolean isUnanswered(Event root) {
+    return isUnanswered(root, completedSteps);
+  }
+
+  static boolean isUnanswered(Event root, Collection<RunStep> steps) {
     return !root.operation().response().isEmpty()
-        && completedSteps.stream().noneMatch(step -> step.event().getId().equals(root.getId()));
+        && steps.stream().noneMatch(step -> step.event().getId().equals(root.getId()));
   }
 
   /** Whether a released command of an actor other than {@code actor} has no reply yet. */

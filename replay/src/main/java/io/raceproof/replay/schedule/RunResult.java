@@ -1,6 +1,7 @@
 package io.raceproof.replay.schedule;
 
 import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.run.Run;
 import io.raceproof.protocol.run.RunStep;
@@ -38,6 +39,11 @@ public record RunResult(
             prefix ->
                 prefix.run.actorOrder().equals(shorter.run.actorOrder())
                     && prefix.listOperationKeys().equals(shorter.listOperationKeys()));
+  }
+
+  /** Whether the recorded entry {@code root} has a response that this run did not give. */
+  public boolean isUnanswered(Event root) {
+    return RunLog.isUnanswered(root, run.steps());
   }
 
   public List<String> listOperationKeys() {

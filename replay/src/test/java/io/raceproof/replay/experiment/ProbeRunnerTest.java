@@ -1,12 +1,19 @@
 package io.raceproof.replay.experiment;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.raceproof.oracle.experiment.Probe;
 import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Trace;
+import io.raceproof.protocol.run.Run;
+import io.raceproof.protocol.run.RunStep;
+import io.raceproof.protocol.run.StoreState;
 import io.raceproof.replay.plan.Recording;
 import io.raceproof.replay.plan.TraceBuilder;
+import io.raceproof.replay.schedule.ComparedValues;
+import io.raceproof.replay.schedule.RunResult;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -34,6 +41,32 @@ class ProbeRunnerTest {
                         ProbeRunner.computeUuidMask(new Probe(1, substitutions), false)))
         .startsWith(0L)
         .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void runThatEndsBeforeTheResponseIsNoResult() {
+    Trace reader = createReader(1).build();
+    Event root = reader.findRootEntry().orElseThrow();
+    RunStep read = new RunStep(0, "read", reader.events().get(1), RunStep.Execution.LIVE);
+    RunStep response = new RunStep(0, "entry", root, RunStep.Execution.INJECTED);
+
+    assertThatThrownBy(() -> ProbeRunner.requireAnswer(root, createResult(read)))
+        .isInstanceOf(UnansweredProbeException.class);
+    assertThat(ProbeRunner.requireAnswer(root, createResult(read, response)).steps())
+        .containsExactly(read, response);
+  }
+
+  private static RunResult createResult(RunStep... steps) {
+    return new RunResult(
+        new Run(List.of(0), List.of(steps), new StoreState(List.of())),
+        List.of(),
+        List.of(),
+        /* doubt= */ null,
+        /* blocked= */ false,
+        List.of(),
+        /* feasible= */ true,
+        ComparedValues.of(List.of()),
+        List.of());
   }
 
   private static TraceBuilder createReader(long traceId) {

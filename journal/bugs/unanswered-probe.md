@@ -1,0 +1,9 @@
+# A probe that got no response counts as one with another response
+
+- **Found by:** a model, in a run of corpus set 6 at `f066eb87` on a busy machine. The correct flow `checkoutrecount` got a `low` report. It had been `benign` in the run before.
+- **How it showed:** Its reader repairs the cart's total and then increments a Redis counter, which it does on no recorded path. Replays of the report's bundle gave both answers: reproduced in 3 of 8 at `f066eb87`, and in 7 of 8 at `16e159c7`, at a load average above 50.
+- **Wrong guess:** The first replay on `16e159c7` was benign, so the recent changes to `Healing` looked like the cause. Printing each of its conditions showed that they held, and that the reader's answer was empty.
+- **Cause:** The probe's run ended after the repair, before the Redis command and the response. The scheduler gives such a run a doubt, but `ProbeRunner` dropped it. The oracle compared the empty answer with the serial order's, and concluded that the reader shows the lost write.
+- **Fix:** A probe whose recording has a response and whose run has none is repeated once. After a second such run the experiment has failed, which neither confirms nor clears. Failing at once would also end the false report, but would leave a question about a correct flow.
+- **Test:** `ProbeRunnerTest.runThatEndsBeforeTheResponseIsNoResult` covers the new check only. The failure was seen in the replays above, and with the fix 16 of 16 replays of the same bundle were benign.
+- **Left open:** Why the run ends early is not shown. It stops where the process opens its first Redis connection, so the sandbox probably takes that wait for quiescence. `ProbeRunner` still drops a probe's other doubts, such as a read that the recording does not cover.
