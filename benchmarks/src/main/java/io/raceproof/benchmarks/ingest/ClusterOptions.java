@@ -37,6 +37,9 @@ public final class ClusterOptions {
       description = "Passed to every server JVM.")
   List<String> jvmOptions = new ArrayList<>();
 
+  @Option(names = "--tls", description = "The started collectors use TLS. Kafka does not.")
+  boolean tls;
+
   @Option(
       names = "--collectors",
       split = ",",
@@ -85,7 +88,7 @@ public final class ClusterOptions {
   /** Starts the nodes in {@code processes}, unless a running cluster is selected. */
   public RaceproofCluster openCluster(JavaProcesses processes) throws IOException {
     return isLocal()
-        ? RaceproofCluster.startNodes(processes, serverCount, basePort)
+        ? RaceproofCluster.startNodes(processes, serverCount, basePort, tls)
         : new RaceproofCluster(
             controllerUrls,
             collectorAddresses,

@@ -9,7 +9,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
-import io.raceproof.benchmarks.traffic.BatchCycle;
+import io.raceproof.benchmarks.traffic.BatchSource;
 import io.raceproof.collector.io.DataTls;
 import io.raceproof.collector.io.FrameReader;
 import io.raceproof.protocol.batch.BatchId;
@@ -45,7 +45,7 @@ final class GeneratedEmitter {
   private final LoadRun run;
   private final EventLoop loop;
   private final int index;
-  private final BatchCycle cycle;
+  private final BatchSource source;
   private final Origin origin;
   private final TreeSet<Long> unsent = new TreeSet<>();
   private final Set<Long> inFlight = new HashSet<>();
@@ -60,12 +60,12 @@ final class GeneratedEmitter {
 
   private long acknowledgedEventCount;
 
-  GeneratedEmitter(LoadRun run, EventLoop loop, int index, BatchCycle cycle) {
+  GeneratedEmitter(LoadRun run, EventLoop loop, int index, BatchSource source) {
     this.run = run;
     this.loop = loop;
     this.index = index;
-    this.cycle = cycle;
-    Origin template = cycle.getOrigin();
+    this.source = source;
+    Origin template = source.getOrigin();
     // A second run against one cluster must not look like a retry of the first.
     origin =
         new Origin(
@@ -151,8 +151,8 @@ final class GeneratedEmitter {
       long sequence = unsent.pollFirst();
       inFlight.add(sequence);
       Bytes batch =
-          cycle.createBatch(
-              new BatchCycle.Stamp(
+          source.createBatch(
+              new BatchSource.Stamp(
                   new BatchId(origin.emitterId(), sequence),
                   run.startMicros,
                   acknowledgedEventCount,
@@ -165,11 +165,11 @@ final class GeneratedEmitter {
   }
 
   private boolean isLast(long sequence) {
-    return cycle.getDelayMicros(sequence) >= run.durationMicros;
+    return source.getDelayMicros(sequence) >= run.durationMicros;
   }
 
   private long measureAgeMicros(long sequence) {
-    return run.clock.readLocalMicros() - run.startMicros - cycle.getDelayMicros(sequence);
+    return run.clock.readLocalMicros() - run.startMicros - source.getDelayMicros(sequence);
   }
 
   private final class ReplyReader extends FrameReader {
@@ -202,8 +202,9 @@ final class GeneratedEmitter {
       }
       acknowledged = true;
       windowSize = Math.min(MAX_IN_FLIGHT_COUNT, windowSize + 1);
-      acknowledgedEventCount += cycle.getEventCount(reply.sequence());
-      run.acknowledgedEventCount.add(cycle.getEventCount(reply.sequence()));
+      int eventCount = source.releaseBatch(reply.sequence());
+      acknowledgedEventCount += eventCount;
+      run.acknowledgedEventCount.add(eventCount);
       run.latencyMicros.recordValue(Math.max(0, measureAgeMicros(reply.sequence())));
       run.unacknowledgedBatchCount.decrementAndGet();
       sendBatches();

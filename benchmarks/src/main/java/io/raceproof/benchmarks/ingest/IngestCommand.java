@@ -2,7 +2,8 @@ package io.raceproof.benchmarks.ingest;
 
 import io.raceproof.benchmarks.BenchOptions;
 import io.raceproof.benchmarks.JavaProcesses;
-import io.raceproof.benchmarks.traffic.BatchCycle;
+import io.raceproof.benchmarks.traffic.BatchSource;
+import io.raceproof.benchmarks.traffic.DeepCheckoutSource;
 import io.raceproof.benchmarks.traffic.Traffic;
 import io.raceproof.protocol.status.ClusterStatus;
 import io.raceproof.server.rpc.Polling;
@@ -23,6 +24,10 @@ import picocli.CommandLine.Option;
         "Sends checkout traffic to real collector processes, then the same batches to real Kafka brokers.")
 public final class IngestCommand implements Callable<Integer> {
   private static final Duration ANALYSIS_TIMEOUT = Duration.ofMinutes(1);
+  private static final int EMITTERS_PER_THREAD = 700;
+
+  /** These emitters encode every event. */
+  private static final int DEEP_EMITTERS_PER_THREAD = 50;
 
   /** The output. CPU figures are null for servers that were not measured. */
   record Result(
@@ -62,6 +67,19 @@ public final class IngestCommand implements Callable<Integer> {
       paramLabel = "N",
       description = "Events per second and emitter. Default: ${DEFAULT-VALUE}.")
   long emitterRate = 2000;
+
+  @Option(
+      names = "--deep-checkouts",
+      description =
+          "Sends what the agent records in the test fleet's deep checkouts. Each 400 emitters are one instance of every service.")
+  boolean deepCheckouts;
+
+  @Option(
+      names = "--verdict-rate",
+      paramLabel = "N",
+      description =
+          "Replay jobs that stand-in workers refute per second, in multiples of 10. Default: all.")
+  int verdictRate = Integer.MAX_VALUE;
 
   @Option(
       names = "--late-percent",
@@ -106,29 +124,32 @@ public final class IngestCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--late-percent must be from 0 to 100, found " + latePercent);
     }
+    if (deepCheckouts && latePercent > 0) {
+      throw new IllegalArgumentException(
+          "--deep-checkouts has its own late accesses, and excludes --late-percent");
+    }
+    if (verdictRate < 10) {
+      throw new IllegalArgumentException(
+          "--verdict-rate must be at least 10, found " + verdictRate);
+    }
     clusterOptions.checkValues();
-    System.err.printf(
-        "bench: encoding %,d events/s for %,d emitters%n",
-        emitterCount * emitterRate, emitterCount);
-    List<BatchCycle> cycles =
-        Traffic.createCycles(
-            benchOptions.getSeed(), emitterCount, emitterCount * emitterRate, latePercent);
     if (skipsCollectors) {
-      LoadRun.Measurement kafka = measureKafka(cycles);
+      LoadRun.Measurement kafka = measureKafka();
       benchOptions.printResult(new KafkaResult(kafka.getEventsPerCpuSecond(), kafka));
       return 0;
     }
     boolean local = clusterOptions.isLocal();
+    List<? extends BatchSource> sources = createSources();
     RaceproofResult raceproof;
     try (JavaProcesses processes = clusterOptions.createNodeProcesses()) {
       RaceproofCluster cluster = clusterOptions.openCluster(processes);
       if (!clusterOptions.hasController()) {
-        benchOptions.printResult(createRun(cluster).sendLoad(cycles, List.of(), () -> {}));
+        benchOptions.printResult(createRun(cluster).sendLoad(sources, List.of(), () -> {}));
         return 0;
       }
-      raceproof = measureRaceproof(cluster, cycles);
+      raceproof = measureRaceproof(cluster, sources);
     }
-    LoadRun.Measurement kafka = local && !skipsKafka ? measureKafka(cycles) : null;
+    LoadRun.Measurement kafka = local && !skipsKafka ? measureKafka() : null;
     benchOptions.printResult(
         new Result(
             raceproof.measurement.getEventsPerCpuSecond(),
@@ -146,13 +167,13 @@ public final class IngestCommand implements Callable<Integer> {
     return balanced && raceproof.found == raceproof.planted ? 0 : 1;
   }
 
-  private RaceproofResult measureRaceproof(RaceproofCluster cluster, List<BatchCycle> cycles)
-      throws IOException {
+  private RaceproofResult measureRaceproof(
+      RaceproofCluster cluster, List<? extends BatchSource> sources) throws IOException {
     System.err.println("bench: measuring the collectors");
-    try (PlantedConflicts conflicts = new PlantedConflicts(cluster)) {
+    try (PlantedConflicts conflicts = new PlantedConflicts(cluster, verdictRate / 10)) {
       LoadRun run = createRun(cluster);
       LoadRun.Measurement measurement =
-          run.sendLoad(cycles, cluster.getCollectorProcesses(), conflicts::plantConflict);
+          run.sendLoad(sources, cluster.getCollectorProcesses(), conflicts::plantConflict);
       long eventCount = run.acknowledgedEventCount.sum() + conflicts.getEventCount();
       Polling.waitUntil(
           ANALYSIS_TIMEOUT,
@@ -178,19 +199,32 @@ public final class IngestCommand implements Callable<Integer> {
     }
   }
 
-  private LoadRun.Measurement measureKafka(List<BatchCycle> cycles)
-      throws IOException, InterruptedException {
+  private LoadRun.Measurement measureKafka() throws IOException, InterruptedException {
+    List<? extends BatchSource> sources = createSources();
     System.err.println("bench: measuring Kafka");
     try (JavaProcesses processes = clusterOptions.createProcesses("-XX:+ExitOnOutOfMemoryError")) {
       KafkaCluster cluster =
           KafkaCluster.startNodes(
               processes, clusterOptions.serverCount, clusterOptions.basePort, kafkaOptions);
-      return createRun(cluster).sendLoad(cycles, cluster.getBrokerProcesses(), () -> {});
+      return createRun(cluster).sendLoad(sources, cluster.getBrokerProcesses(), () -> {});
     }
+  }
+
+  private List<? extends BatchSource> createSources() {
+    System.err.printf(
+        "bench: encoding %,d events/s for %,d emitters%n",
+        emitterCount * emitterRate, emitterCount);
+    return deepCheckouts
+        ? DeepCheckoutSource.createSources(benchOptions.getSeed(), emitterCount, emitterRate)
+        : Traffic.createCycles(
+            benchOptions.getSeed(), emitterCount, emitterCount * emitterRate, latePercent);
   }
 
   private LoadRun createRun(BatchTarget target) {
     return new LoadRun(
-        target, Duration.ofSeconds(warmUpSeconds), Duration.ofSeconds(measuredSeconds));
+        target,
+        Duration.ofSeconds(warmUpSeconds),
+        Duration.ofSeconds(measuredSeconds),
+        deepCheckouts ? DEEP_EMITTERS_PER_THREAD : EMITTERS_PER_THREAD);
   }
 }

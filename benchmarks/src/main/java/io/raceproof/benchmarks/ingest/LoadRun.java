@@ -5,7 +5,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.raceproof.analysis.window.Windows;
-import io.raceproof.benchmarks.traffic.BatchCycle;
+import io.raceproof.benchmarks.traffic.BatchSource;
 import io.raceproof.benchmarks.traffic.Traffic;
 import io.raceproof.protocol.clock.HybridClock;
 import io.raceproof.protocol.codec.ByteWriter;
@@ -29,7 +29,6 @@ import org.jspecify.annotations.Nullable;
 final class LoadRun {
   private static final Duration CONNECT_TIME = Duration.ofSeconds(2);
   private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(2);
-  private static final int EMITTERS_PER_THREAD = 700;
 
   /**
    * The figures of the interval after the warm-up.
@@ -58,9 +57,11 @@ final class LoadRun {
   final Recorder latencyMicros = new Recorder(2);
   final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
   private final long warmUpMicros;
+  private final int emittersPerThread;
   private final Map<EventLoop, ByteWriter> scratches = new ConcurrentHashMap<>();
 
-  LoadRun(BatchTarget target, Duration warmUp, Duration measuredTime) {
+  LoadRun(BatchTarget target, Duration warmUp, Duration measuredTime, int emittersPerThread) {
+    this.emittersPerThread = emittersPerThread;
     this.target = target;
     this.warmUpMicros = TimeUnit.MICROSECONDS.convert(warmUp);
     this.durationMicros = TimeUnit.MICROSECONDS.convert(warmUp.plus(measuredTime));
@@ -75,14 +76,14 @@ final class LoadRun {
    * acknowledgements.
    */
   Measurement sendLoad(
-      List<BatchCycle> cycles, List<ProcessHandle> servers, Runnable onMeasuredSecond)
+      List<? extends BatchSource> sources, List<ProcessHandle> servers, Runnable onMeasuredSecond)
       throws IOException {
     EventLoopGroup loops =
         new MultiThreadIoEventLoopGroup(
-            1 + cycles.size() / EMITTERS_PER_THREAD, NioIoHandler.newFactory());
+            1 + sources.size() / emittersPerThread, NioIoHandler.newFactory());
     try {
-      for (int index = 0; index < cycles.size(); index++) {
-        new GeneratedEmitter(this, loops.next(), index, cycles.get(index)).startSending();
+      for (int index = 0; index < sources.size(); index++) {
+        new GeneratedEmitter(this, loops.next(), index, sources.get(index)).startSending();
       }
       Measurement measurement = measureInterval(servers, onMeasuredSecond);
       if (target.mustStoreEveryBatch()

@@ -20,6 +20,7 @@ import io.raceproof.server.local.Installation;
 import io.raceproof.server.rpc.ControlClient;
 import io.raceproof.server.rpc.NodeClient;
 import io.raceproof.server.security.Credentials;
+import io.raceproof.server.security.CredentialsGenerator;
 import io.raceproof.server.security.TokenKind;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -29,6 +30,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A Raceproof cluster without sandbox workers, as its emitters and its API see it. Thread-safe. */
@@ -58,17 +60,22 @@ public final class RaceproofCluster implements BatchTarget {
   }
 
   /** Starts one controller process and {@code collectorCount} collector processes. */
-  static RaceproofCluster startNodes(JavaProcesses processes, int collectorCount, int basePort)
-      throws IOException {
+  static RaceproofCluster startNodes(
+      JavaProcesses processes, int collectorCount, int basePort, boolean tls) throws IOException {
     Path configurationFile =
         Files.writeString(processes.getDirectory().resolve("raceproof.yaml"), "services: {}\n");
+    Credentials credentials =
+        tls
+            ? CredentialsGenerator.createCredentials(
+                processes.getDirectory().resolve("credentials"), List.of())
+            : null;
     RaceproofCluster cluster =
         new RaceproofCluster(
-            List.of("http://127.0.0.1:" + basePort),
+            List.of((tls ? "https" : "http") + "://127.0.0.1:" + basePort),
             IntStream.rangeClosed(1, collectorCount)
                 .mapToObj(index -> "127.0.0.1:" + (basePort + ClusterPlan.DATA_PORT_OFFSET + index))
                 .toList(),
-            null);
+            credentials);
     Path serverDirectory = Installation.getCurrent().root().resolve("server/target");
     for (int index = 0; index <= collectorCount; index++) {
       String id = "node-" + index;
@@ -76,17 +83,21 @@ public final class RaceproofCluster implements BatchTarget {
           processes.startProcess(
               id,
               serverDirectory + "/raceproof-server.jar:" + serverDirectory + "/lib/*",
-              List.of(
-                  "io.raceproof.server.cli.Main",
-                  "node",
-                  "--id=" + id,
-                  "--roles=" + (index == 0 ? "controller" : "collector"),
-                  "--data-dir=" + processes.getDirectory().resolve(id),
-                  "--config=" + configurationFile,
-                  "--api-port=" + (basePort + index),
-                  "--data-port=" + (basePort + ClusterPlan.DATA_PORT_OFFSET + index),
-                  "--failure-domain=" + id,
-                  "--controllers=node-0=127.0.0.1:" + basePort));
+              Stream.concat(
+                      Stream.of(
+                          "io.raceproof.server.cli.Main",
+                          "node",
+                          "--id=" + id,
+                          "--roles=" + (index == 0 ? "controller" : "collector"),
+                          "--data-dir=" + processes.getDirectory().resolve(id),
+                          "--config=" + configurationFile,
+                          "--api-port=" + (basePort + index),
+                          "--data-port=" + (basePort + ClusterPlan.DATA_PORT_OFFSET + index),
+                          "--failure-domain=" + id,
+                          "--controllers=node-0=127.0.0.1:" + basePort),
+                      Stream.ofNullable(credentials)
+                          .map(files -> "--credentials=" + files.directory()))
+                  .toList());
       if (index > 0) {
         cluster.collectorProcesses.add(process.toHandle());
       }

@@ -3,7 +3,6 @@ package io.raceproof.benchmarks.traffic;
 import io.raceproof.protocol.batch.AccessSite;
 import io.raceproof.protocol.batch.Batch;
 import io.raceproof.protocol.batch.BatchHeader;
-import io.raceproof.protocol.batch.BatchId;
 import io.raceproof.protocol.batch.BatchSections;
 import io.raceproof.protocol.batch.EmitterLedger;
 import io.raceproof.protocol.batch.Seal;
@@ -26,16 +25,8 @@ import java.util.stream.Stream;
  * replaces its header, base time, trace ids and key hashes, so the key names in payloads do not
  * match the hashes that analysis sees. Immutable.
  */
-public final class BatchCycle {
+public final class BatchCycle implements BatchSource {
   private record Template(BatchSections sections, int eventCount, BitSet sharedKeyIndexes) {}
-
-  /**
-   * What distinguishes one batch from its template.
-   *
-   * @param startMicros when the emitter's first cycle started
-   * @param last whether the batch ends the emitter's life
-   */
-  public record Stamp(BatchId id, long startMicros, long acknowledgedEventCount, boolean last) {}
 
   private final Origin origin;
   private final long phaseMicros;
@@ -83,11 +74,12 @@ public final class BatchCycle {
         inFlightCount);
   }
 
+  @Override
   public Origin getOrigin() {
     return origin;
   }
 
-  /** Returns how long after the start the batch {@code sequence} is created. */
+  @Override
   public long getDelayMicros(long sequence) {
     return phaseMicros + (sequence + 1) * Traffic.BATCH_MICROS;
   }
@@ -96,8 +88,14 @@ public final class BatchCycle {
     return getTemplate(sequence).eventCount;
   }
 
+  @Override
+  public int releaseBatch(long sequence) {
+    return getEventCount(sequence);
+  }
+
+  @Override
   public Bytes createBatch(Stamp stamp, ByteWriter scratch) {
-    return createSections(stamp.id.sequence(), stamp.startMicros, 0)
+    return createSections(stamp.id().sequence(), stamp.startMicros(), 0)
         .encodeBatch(createHeader(stamp), scratch);
   }
 
@@ -146,7 +144,7 @@ public final class BatchCycle {
   }
 
   private BatchHeader createHeader(Stamp stamp) {
-    long sequence = stamp.id.sequence();
+    long sequence = stamp.id().sequence();
     long precedingCount = 0;
     for (int index = 0; index < Traffic.BATCHES_PER_CYCLE; index++) {
       precedingCount +=
@@ -155,18 +153,18 @@ public final class BatchCycle {
               * getEventCount(index);
     }
     long emittedCount = precedingCount + getEventCount(sequence);
-    long createdMicros = stamp.startMicros + getDelayMicros(sequence);
+    long createdMicros = stamp.startMicros() + getDelayMicros(sequence);
     return new BatchHeader(
-        stamp.id,
+        stamp.id(),
         getEventCount(sequence),
         precedingCount,
         createdMicros,
-        createSeal(sequence, stamp.startMicros, stamp.last),
+        createSeal(sequence, stamp.startMicros(), stamp.last()),
         List.of(),
         new EmitterLedger(
             emittedCount,
-            stamp.acknowledgedEventCount,
-            emittedCount - stamp.acknowledgedEventCount,
+            stamp.acknowledgedEventCount(),
+            emittedCount - stamp.acknowledgedEventCount(),
             0,
             0,
             0),
