@@ -146,3 +146,11 @@ The services' CPU per checkout was 38 ms against 30 ms, from an earlier point of
 - Destroying the fleet's hosts first lets the ledger settle at a ninth of the cost.
 - `score` did not end within 14 s on a saturated host, and needs every gateway. Both runs were scored afterwards from the collected files, with a throwaway caller of `Scorer`.
 - Sandboxes wrote a line and its line break separately, which interleaved the first rehearsal's timeline.
+
+## The real number of nodes, with one live cell
+
+### Question, written before the run
+
+The leader's redesign, the collectors' bounds and the analysis of fresh data first have run only on one machine. Do 42 collectors and three two-core controllers stay timely with 2,500 emitters and 6 million events/s,
+and recover from a slow collector, a destroyed one, a killed leader and a lost zone? The costs that grow with peers and emitters do not show on 32 cores.
+Generated traffic alone has too few classes to load the leader, so one cell of 400 live services runs beside it.
