@@ -6,9 +6,7 @@ import io.raceproof.protocol.batch.Gap;
 import io.raceproof.protocol.clock.HybridClock;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.wire.Frame;
-import java.util.List;
 import java.util.SplittableRandom;
-import java.util.stream.Stream;
 
 /**
  * An emitter's protocol as a single-threaded state machine, which sockets or a simulation drive.
@@ -28,6 +26,7 @@ public final class EmitterSession {
   private static final long MAX_PROBE_INTERVAL_MICROS = 8_000_000;
   private static final long MAX_RETRY_MICROS = 10_000_000;
   private static final long OVERLOAD_HOLD_MICROS = 10_000_000;
+  private static final int CONNECT_TIMEOUT_MILLIS = 500;
   private static final int OVERLOAD_TIMEOUT_FACTOR = 3;
   private static final int TIMEOUTS_PER_INCREASE = 3;
 
@@ -52,8 +51,7 @@ public final class EmitterSession {
   private final Outbox outbox;
   private final Batcher batcher;
   private final SplittableRandom random;
-  private List<String> addresses;
-  private String address = "";
+  private final CollectorRotation collectors;
   private State state = State.DISCONNECTED;
   private boolean clockSynchronized;
   private boolean encodesBatches = true;
@@ -89,7 +87,7 @@ public final class EmitterSession {
     outbox = new Outbox(eventShare);
     batcher = new Batcher(settings.origin().emitterId(), buffer, outbox);
     random = new SplittableRandom(settings.origin().emitterId());
-    addresses = settings.collectorAddresses();
+    collectors = new CollectorRotation(settings.collectorAddresses(), random.nextLong());
     startMicros = clock.readMicros();
   }
 
@@ -188,16 +186,13 @@ public final class EmitterSession {
     if (frame instanceof Frame.Ack ack) {
       failureCount = 0;
       timeoutCount = 0;
+      collectors.endRound();
       outbox.acknowledgeBatch(ack.sequence(), receivedLocalMicros);
     } else if (frame instanceof Frame.ClockReply reply) {
       applyClockReply(reply, receivedLocalMicros);
     } else if (frame instanceof Frame.Welcome welcome) {
       state = State.READY;
-      addresses =
-          Stream.concat(
-                  settings.collectorAddresses().stream(), welcome.collectorAddresses().stream())
-              .distinct()
-              .toList();
+      collectors.setAnnouncedAddresses(welcome.collectorAddresses());
     } else if (frame instanceof Frame.Refused refused) {
       outbox.requeueRefusedBatch(refused.sequence());
       overloadedUntilMicros = receivedLocalMicros + OVERLOAD_HOLD_MICROS;
@@ -236,7 +231,7 @@ public final class EmitterSession {
     failureCount++;
     stateDeadlineMicros =
         clock.readLocalMicros()
-            + (failureCount < addresses.size()
+            + (failureCount < collectors.countAddresses()
                 ? 0
                 : random.nextLong(BATCH_INTERVAL_MICROS, 3 * BATCH_INTERVAL_MICROS));
   }
@@ -270,14 +265,6 @@ public final class EmitterSession {
   }
 
   private void connectToNextCollector(long now) {
-    // A random first choice spreads a failed collector's emitters; the later ones reach every
-    // address.
-    int currentIndex = addresses.indexOf(address);
-    int distance =
-        failureCount > 1
-            ? 1
-            : 1 + random.nextInt(Math.max(1, addresses.size() - (currentIndex < 0 ? 0 : 1)));
-    address = addresses.get((currentIndex + distance) % addresses.size());
     state = State.PROBING;
     stateDeadlineMicros =
         now
@@ -288,8 +275,17 @@ public final class EmitterSession {
                         + (clockSynchronized
                             ? Math.min(1, timeoutCount / TIMEOUTS_PER_INCREASE)
                             : failureCount)));
-    transport.openConnection(address);
+    transport.openConnection(collectors.takeNextAddress(), getConnectTimeoutMillis());
     sendProbe();
+  }
+
+  /**
+   * A kernel accepts a connection whatever its collector's load, and an abandoned attempt costs
+   * neither side anything. So an unreachable host is given up early, unless all have failed in
+   * turn.
+   */
+  private int getConnectTimeoutMillis() {
+    return CONNECT_TIMEOUT_MILLIS << Math.min(5, failureCount / collectors.countAddresses());
   }
 
   /**
@@ -301,7 +297,7 @@ public final class EmitterSession {
         flowControl.creditsRequired() || clock.readLocalMicros() < overloadedUntilMicros
             ? OVERLOAD_TIMEOUT_FACTOR
             : 1;
-    return FAILOVER_MICROS * Math.min(4, factor + timeoutCount / addresses.size());
+    return FAILOVER_MICROS * Math.min(4, factor + timeoutCount / collectors.countAddresses());
   }
 
   private void sendProbe() {

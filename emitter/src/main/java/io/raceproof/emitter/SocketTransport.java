@@ -52,8 +52,8 @@ final class SocketTransport implements Transport, AutoCloseable {
   }
 
   @Override
-  public void openConnection(String address) {
-    current = new Connection(address);
+  public void openConnection(String address, int connectTimeoutMillis) {
+    current = new Connection(address, connectTimeoutMillis);
     current.writerThread.start();
   }
 
@@ -119,9 +119,11 @@ final class SocketTransport implements Transport, AutoCloseable {
     final BlockingQueue<Frame> frames = new LinkedBlockingQueue<>();
     final Thread writerThread = Emitter.createThread("writer", this::writeFrames);
     final String address;
+    final int connectTimeoutMillis;
 
-    Connection(String address) {
+    Connection(String address, int connectTimeoutMillis) {
       this.address = address;
+      this.connectTimeoutMillis = connectTimeoutMillis;
     }
 
     private void writeFrames() {
@@ -131,7 +133,8 @@ final class SocketTransport implements Transport, AutoCloseable {
         socket.connect(
             new InetSocketAddress(
                 HostResolver.resolveHost(host),
-                Integer.parseInt(address.substring(separatorIndex + 1))));
+                Integer.parseInt(address.substring(separatorIndex + 1))),
+            connectTimeoutMillis);
         socket.setTcpNoDelay(true);
         openProbeListener(socket.getLocalAddress());
         Socket secured = credentials.secureSocket(socket, host);

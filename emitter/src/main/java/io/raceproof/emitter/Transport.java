@@ -7,8 +7,11 @@ import io.raceproof.protocol.wire.Frame;
  * current connection, and of no earlier one, to the {@link EmitterSession} on the session's thread.
  */
 public interface Transport {
-  /** Starts connecting. Frames sent meanwhile are queued. */
-  void openConnection(String address);
+  /**
+   * Starts connecting. Frames sent meanwhile are queued. The connection fails if the host has not
+   * accepted it within {@code connectTimeoutMillis}, which excludes the name's resolution and TLS.
+   */
+  void openConnection(String address, int connectTimeoutMillis);
 
   void sendFrame(Frame frame);
 

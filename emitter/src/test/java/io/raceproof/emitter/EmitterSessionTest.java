@@ -848,7 +848,7 @@ class EmitterSessionTest {
 
   private final class SimulatedCollectors implements Transport {
     @Override
-    public void openConnection(String address) {
+    public void openConnection(String address, int connectTimeoutMillis) {
       connectedAddresses.add(address);
     }
 

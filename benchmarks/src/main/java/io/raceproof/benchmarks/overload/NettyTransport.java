@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
@@ -51,7 +52,7 @@ final class NettyTransport implements Transport {
   }
 
   @Override
-  public void openConnection(String address) {
+  public void openConnection(String address, int connectTimeoutMillis) {
     InetSocketAddress resolved;
     try {
       resolved = Addresses.resolveAddress(address);
@@ -63,6 +64,7 @@ final class NettyTransport implements Transport {
         new Bootstrap()
             .group(loop)
             .channel(NioSocketChannel.class)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, connectTimeoutMillis)
             .handler(reader)
             .connect(resolved);
     Channel opened = future.channel();

@@ -7,7 +7,6 @@ import io.raceproof.collector.replication.StorageQueue;
 import io.raceproof.protocol.batch.Batch;
 import io.raceproof.protocol.batch.BatchHeader;
 import io.raceproof.protocol.cluster.EmitterRegistration;
-import io.raceproof.protocol.cluster.Member;
 import io.raceproof.protocol.cluster.StoreUsage;
 import io.raceproof.protocol.codec.FormatException;
 import io.raceproof.protocol.codec.Hashing;
@@ -120,10 +119,11 @@ public final class Ingestor {
   public void startEpoch() {
     welcome =
         new Frame.Welcome(
-            peers.getMap().collectors().stream()
-                .filter(member -> peers.isActive(member.incarnation()))
-                .map(Member::dataAddress)
-                .toList());
+            FailoverOrder.listAddresses(
+                peers.getMap().collectors().stream()
+                    .filter(member -> peers.isActive(member.incarnation()))
+                    .toList(),
+                peers.getSelf().incarnation()));
     connections.keySet().forEach(link -> link.sendFrame(welcome));
     if (!peers.isSelfMember()) {
       List.copyOf(connections.keySet()).forEach(this::closeLink);

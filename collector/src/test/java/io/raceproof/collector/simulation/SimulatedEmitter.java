@@ -122,7 +122,7 @@ final class SimulatedEmitter implements Transport {
   }
 
   @Override
-  public void openConnection(String address) {
+  public void openConnection(String address, int connectTimeoutMillis) {
     connection = new Connection(cluster.getCollector(address));
   }
 

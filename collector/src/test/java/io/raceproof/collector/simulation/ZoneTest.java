@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -133,6 +134,37 @@ class ZoneTest {
     cluster.queue.runFor(7 * SECOND);
 
     assertThat(listBatchesInOneZone()).isEmpty();
+  }
+
+  @Test
+  void emittersLeaveALargeZoneBeforeTheirBatchesAreLate() {
+    startCluster("a".repeat(8) + "b".repeat(8) + "c".repeat(8), true);
+    IntStream.range(0, 60).forEach(index -> cluster.addEmitter("idle"));
+    cluster.queue.runFor(3 * SECOND);
+
+    for (SimulatedCollector inside : listCollectors("a")) {
+      cluster.network.setBlocked(inside.host, SimulatedCluster.CONTROLLER_HOST, true);
+      Stream.concat(
+              listCollectors("bc").stream().map(collector -> collector.host),
+              cluster.emitters.stream().map(emitter -> emitter.host))
+          .forEach(
+              outside -> {
+                cluster.network.setBlocked(inside.host, outside, true);
+                cluster.network.setBlocked(outside, inside.host, true);
+              });
+    }
+    long outageMicros = cluster.queue.getNowMicros();
+    cluster.queue.runFor(10 * SECOND);
+
+    assertThat(cluster.emitters)
+        .allSatisfy(
+            emitter ->
+                assertThat(cluster.history.batches.values())
+                    .anyMatch(
+                        sent ->
+                            sent.batch.header().id().emitterId() == emitter.origin.emitterId()
+                                && sent.batch.header().createdMicros() > outageMicros + SECOND
+                                && sent.isAcknowledged()));
   }
 
   @ParameterizedTest
