@@ -49,6 +49,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -173,7 +174,8 @@ public final class SandboxWorker implements AutoCloseable {
       }
       ReplayJob job = leaseJob();
       if (job == null) {
-        Thread.sleep(POLL_INTERVAL_MILLIS);
+        slots.closeSurplusSlots();
+        slots.awaitReturn(Duration.ofMillis(POLL_INTERVAL_MILLIS));
         continue;
       }
       Candidate candidate;
@@ -187,7 +189,7 @@ public final class SandboxWorker implements AutoCloseable {
       LeasedJob leased = new LeasedJob(job, candidate);
       waitingJobIds.add(job.jobId());
       if (conflicts.admitJob(candidate.witness(), leased)) {
-        startJob(leased, slots.takeSlot(listServices(candidate)));
+        startJob(leased, slots.takeSlot(listConflictServices(candidate), listServices(candidate)));
       }
     }
   }
@@ -199,6 +201,14 @@ public final class SandboxWorker implements AutoCloseable {
       LOGGER.debug("cannot lease a replay job", e);
       return null;
     }
+  }
+
+  /** Every replay runs these, and that of an inert key no others. */
+  private static Set<String> listConflictServices(Candidate candidate) {
+    return Stream.of(candidate.witness().first(), candidate.witness().second())
+        .flatMap(id -> candidate.findEvent(id).stream())
+        .map(event -> event.origin().service())
+        .collect(Collectors.toSet());
   }
 
   private static Set<String> listServices(Candidate candidate) {

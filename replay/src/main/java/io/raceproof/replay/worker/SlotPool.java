@@ -2,6 +2,7 @@ package io.raceproof.replay.worker;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
@@ -14,7 +15,8 @@ import java.util.stream.Stream;
 
 /**
  * A worker's open sandboxes. One that minimizes a proof does not count against the slot count, for
- * up to half of the slots, so the next race need not wait for it. Thread-safe.
+ * up to half of the slots, so the next race need not wait for it. The sandboxes beyond that limit
+ * stay warm while jobs wait and memory is spare. Thread-safe.
  */
 final class SlotPool {
   private final int slotCount;
@@ -29,6 +31,8 @@ final class SlotPool {
   /** Most recently used first. */
   private final Deque<Sandbox> idleSlots = new ArrayDeque<>();
 
+  private long returnCount;
+
   /** {@code spareMemory} tells whether a sandbox beyond {@code slotCount} would fit. */
   SlotPool(int slotCount, Supplier<Sandbox> slotFactory, BooleanSupplier spareMemory) {
     this.slotCount = slotCount;
@@ -40,8 +44,17 @@ final class SlotPool {
 
   /** Returns whether {@link #takeSlot} may be called, after waiting up to {@code timeout}. */
   synchronized boolean awaitSlot(Duration timeout) throws InterruptedException {
+    return awaitCondition(
+        () ->
+            countSlots() - idleSlots.size() < computeSlotLimit()
+                && (!idleSlots.isEmpty() || spareMemory.getAsBoolean()),
+        timeout);
+  }
+
+  private synchronized boolean awaitCondition(BooleanSupplier condition, Duration timeout)
+      throws InterruptedException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    while (idleSlots.isEmpty() && (isFull() || !spareMemory.getAsBoolean())) {
+    while (!condition.getAsBoolean()) {
       long remainingMillis = Duration.ofNanos(deadlineNanos - System.nanoTime()).toMillis();
       if (remainingMillis <= 0) {
         return false;
@@ -51,17 +64,31 @@ final class SlotPool {
     return true;
   }
 
-  /** Takes the idle slot with the most warm {@code services}, or else opens a new one. */
-  synchronized Sandbox takeSlot(Set<String> services) {
+  /**
+   * Takes the idle slot with the most warm {@code requiredServices}, and then the most warm {@code
+   * otherServices}. Opens a new one if none is idle.
+   */
+  synchronized Sandbox takeSlot(Set<String> requiredServices, Set<String> otherServices) {
     Sandbox selected =
         idleSlots.stream()
             .max(
                 Comparator.comparingLong(
-                    slot -> slot.getWarmServices().stream().filter(services::contains).count()))
+                        (Sandbox slot) -> countWarmServices(slot, requiredServices))
+                    .thenComparingLong(slot -> countWarmServices(slot, otherServices)))
             .orElseGet(slotFactory);
     idleSlots.remove(selected);
     openSlots.add(selected);
     return selected;
+  }
+
+  private static long countWarmServices(Sandbox slot, Set<String> services) {
+    return slot.getWarmServices().stream().filter(services::contains).count();
+  }
+
+  /** Waits up to {@code timeout} for a slot to end its job, which may make other jobs leasable. */
+  synchronized void awaitReturn(Duration timeout) throws InterruptedException {
+    long previousCount = returnCount;
+    awaitCondition(() -> returnCount != previousCount, timeout);
   }
 
   synchronized void markMinimizing(Sandbox slot) {
@@ -76,21 +103,35 @@ final class SlotPool {
 
   /**
    * Makes {@code slot} idle, or a replacement if it was discarded. Closes it instead if the other
-   * slots fill the limit.
+   * slots fill the limit and no memory is spare.
    */
   void returnSlot(Sandbox slot) {
     synchronized (this) {
       boolean open = openSlots.remove(slot);
       discardedSlots.remove(slot);
-      if (!isFull()) {
+      returnCount++;
+      notifyAll();
+      if (countSlots() < computeSlotLimit() || (open && spareMemory.getAsBoolean())) {
         Sandbox idle = open ? slot : slotFactory.get();
         openSlots.add(idle);
         idleSlots.addFirst(idle);
-        notifyAll();
         return;
       }
     }
     slot.close();
+  }
+
+  /** Closes the least recently used idle slots beyond the limit. */
+  void closeSurplusSlots() {
+    List<Sandbox> surplus = new ArrayList<>();
+    synchronized (this) {
+      while (countSlots() > computeSlotLimit() && !idleSlots.isEmpty()) {
+        Sandbox slot = idleSlots.removeLast();
+        openSlots.remove(slot);
+        surplus.add(slot);
+      }
+    }
+    surplus.forEach(Sandbox::close);
   }
 
   /** Closes the busy {@code slot}, which must still be returned. */
@@ -118,8 +159,11 @@ final class SlotPool {
         .collect(Collectors.toSet());
   }
 
-  private boolean isFull() {
-    return openSlots.size() + discardedSlots.size()
-        >= slotCount + Math.min(minimizingSlots.size(), slotCount / 2);
+  private int countSlots() {
+    return openSlots.size() + discardedSlots.size();
+  }
+
+  private int computeSlotLimit() {
+    return slotCount + Math.min(minimizingSlots.size(), slotCount / 2);
   }
 }

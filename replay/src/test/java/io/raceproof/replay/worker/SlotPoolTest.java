@@ -16,8 +16,8 @@ class SlotPoolTest {
 
   private boolean spareMemory = true;
   private final SlotPool pool = new SlotPool(2, () -> new Sandbox(OPTIONS), () -> spareMemory);
-  private final Sandbox first = pool.takeSlot(Set.of());
-  private final Sandbox second = pool.takeSlot(Set.of());
+  private final Sandbox first = pool.takeSlot(Set.of(), Set.of());
+  private final Sandbox second = pool.takeSlot(Set.of(), Set.of());
 
   @Test
   void minimizationAdmitsAnotherJobForUpToHalfOfTheSlots() throws InterruptedException {
@@ -27,7 +27,7 @@ class SlotPoolTest {
     pool.markMinimizing(second);
 
     assertThat(pool.awaitSlot(Duration.ZERO)).isTrue();
-    assertThat(pool.takeSlot(Set.of())).isNotIn(first, second);
+    assertThat(pool.takeSlot(Set.of(), Set.of())).isNotIn(first, second);
     assertThat(pool.awaitSlot(Duration.ZERO)).isFalse();
   }
 
@@ -45,11 +45,38 @@ class SlotPoolTest {
     pool.markMinimizing(first);
     pool.finishJob(first);
     pool.returnSlot(first);
-    assertThat(pool.takeSlot(Set.of())).isSameAs(first);
+    assertThat(pool.takeSlot(Set.of(), Set.of())).isSameAs(first);
 
     pool.markMinimizing(first);
-    Sandbox extra = pool.takeSlot(Set.of());
+    Sandbox extra = pool.takeSlot(Set.of(), Set.of());
     pool.finishJob(first);
+    pool.returnSlot(first);
+    pool.closeSurplusSlots();
+
+    assertThat(pool.listOpenSlots()).containsExactlyInAnyOrder(second, extra);
+  }
+
+  @Test
+  void nextMinimizationReusesTheSurplusSlot() throws InterruptedException {
+    pool.markMinimizing(first);
+    var unused = pool.takeSlot(Set.of(), Set.of());
+    pool.finishJob(first);
+    pool.returnSlot(first);
+    assertThat(pool.awaitSlot(Duration.ZERO)).isFalse();
+
+    pool.markMinimizing(second);
+
+    assertThat(pool.awaitSlot(Duration.ZERO)).isTrue();
+    assertThat(pool.takeSlot(Set.of(), Set.of())).isSameAs(first);
+  }
+
+  @Test
+  void surplusSlotClosesAtOnceWithoutSpareMemory() {
+    pool.markMinimizing(first);
+    Sandbox extra = pool.takeSlot(Set.of(), Set.of());
+    spareMemory = false;
+    pool.finishJob(first);
+
     pool.returnSlot(first);
 
     assertThat(pool.listOpenSlots()).containsExactlyInAnyOrder(second, extra);
