@@ -67,6 +67,7 @@ final class AdmissionService implements CandidateSink {
       NodeService nodes,
       BulkQueues queues,
       UntestedClasses untested,
+      DrainRate drainRate,
       SuppressionFilter suppressions) {
     this.suppressions = suppressions;
     this.access = access;
@@ -74,7 +75,7 @@ final class AdmissionService implements CandidateSink {
     this.nodes = nodes;
     this.queues = queues;
     this.untested = untested;
-    this.policy = new OfferPolicy(reservations, untested, suppressions);
+    this.policy = new OfferPolicy(reservations, untested, drainRate, suppressions);
   }
 
   @Override

@@ -106,6 +106,7 @@ record JobRanker(
       case NEW_ANOMALY ->
           recent.hasEquivalentReplay(job)
                   || recent.hasAnomalyReplay(job)
+                  || recent.hasProvenEndpoints(state, job)
                   || recent.countCodeDismissals(job) >= HARMLESS_CODE_DISMISSAL_COUNT
               ? JobTier.REPEATED_ANOMALY
               : JobTier.NEW_ANOMALY;

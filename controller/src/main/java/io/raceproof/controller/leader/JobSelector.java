@@ -21,7 +21,8 @@ import java.util.stream.Stream;
  *
  * <p>Within a tier, the best {@link JobRank} comes first, or a job of a service that the worker has
  * running if its sites have had no more replays. In a long tier, every second lease takes the class
- * that appeared last instead. Callers hold the state's lock.
+ * that appeared last instead. Likely harmless jobs go by their services first. Callers hold the
+ * state's lock.
  */
 final class JobSelector {
   /** While other jobs wait, one lease in this many goes to sites that have a report. */
@@ -37,6 +38,13 @@ final class JobSelector {
 
   /** One lease of a tier in this many ignores warm services, so that they cannot hold a worker. */
   private static final int LEASES_PER_UNPLACED_JOB = 8;
+
+  /**
+   * The same for likely harmless jobs. A process start costs as much as seven of their replays, so
+   * a worker drains the jobs of its running services first. It is odd, so that the best and the
+   * newest job take turns. See journal/harmless-backlog.md.
+   */
+  static final int LEASES_PER_UNPLACED_HARMLESS_JOB = 31;
 
   /** Duplicates run only while fewer than one in this many slots is busy. */
   private static final int SLOTS_PER_DUPLICATE_JOB = 4;
@@ -215,7 +223,10 @@ final class JobSelector {
       }
       tiers.remove(tier);
     }
-    return Optional.empty();
+    // Such a replay is short, so it may use a reserved slot.
+    return shares.countNewAnomalyLeases() == 0
+        ? index.findBestOfServices(state, JobTier.LIKELY_HARMLESS, request.warmServices(), now)
+        : Optional.empty();
   }
 
   private Set<JobTier> listEligibleTiers(int slotCount) {
@@ -254,6 +265,13 @@ final class JobSelector {
   private Optional<JobRank> selectFromTier(ControllerState state, JobTier tier, Request request) {
     Instant now = request.now();
     long leaseCount = leaseCountsByTier.getOrDefault(tier, 0L);
+    if (tier == JobTier.LIKELY_HARMLESS
+        && leaseCount % LEASES_PER_UNPLACED_HARMLESS_JOB != LEASES_PER_UNPLACED_HARMLESS_JOB - 1) {
+      Optional<JobRank> warm = index.findBestOfServices(state, tier, request.warmServices(), now);
+      if (warm.isPresent()) {
+        return warm;
+      }
+    }
     if (index.countJobs(tier) >= LONG_TIER_JOB_COUNT
         && tier != JobTier.SLOW
         && leaseCount % 2 == 0) {
@@ -262,6 +280,7 @@ final class JobSelector {
     Optional<JobRank> best = index.findBest(state, tier, now);
     if (best.isEmpty()
         || tier == JobTier.SLOW
+        || tier == JobTier.LIKELY_HARMLESS
         || request.warmServices().contains(best.get().getService())
         || leaseCount % LEASES_PER_UNPLACED_JOB == LEASES_PER_UNPLACED_JOB - 1) {
       return best;

@@ -49,10 +49,12 @@ public final class LeaderServices {
     nodes = new NodeService(access, revisions);
     UntestedClasses untested = new UntestedClasses();
     collectors = new CollectorService(access, nodes, coverage, untested);
-    leases = new LeaseService(access, nodes, untested, configuration);
+    DrainRate drainRate = new DrainRate();
+    leases = new LeaseService(access, nodes, untested, drainRate, configuration);
     BulkQueues queues = BulkQueues.create();
     admission =
-        new AdmissionService(access, nodes, queues, untested, new SuppressionFilter(configuration));
+        new AdmissionService(
+            access, nodes, queues, untested, drainRate, new SuppressionFilter(configuration));
     reviewer = new ReportReviewer(access, nodes, coverage);
     revocations = new RevocationReviewer(access);
     retries = new RetryService(access, nodes, configuration);

@@ -51,6 +51,7 @@ final class LeaseService implements ReplayQueue {
   private final LeaseTable leases = new LeaseTable();
   private final SlotUsage usage = new SlotUsage();
   private final JobSelector selector;
+  private final DrainRate drainRate;
   private final WithdrawalPolicy withdrawals;
   private final Supplier<Configuration> configuration;
 
@@ -111,8 +112,10 @@ final class LeaseService implements ReplayQueue {
       StateAccess access,
       NodeService nodes,
       UntestedClasses untested,
+      DrainRate drainRate,
       Supplier<Configuration> configuration) {
     this.configuration = configuration;
+    this.drainRate = drainRate;
     withdrawals = new WithdrawalPolicy(access, configuration);
     this.access = access;
     this.nodes = nodes;
@@ -199,6 +202,7 @@ final class LeaseService implements ReplayQueue {
   private void recordVerdict(ControllerState state, Job job, String workerId, Verdict verdict) {
     Instant now = access.getTime();
     Instant startedAt = findLeaseId(job, workerId).map(SlotUsage.LeaseId::startedAt).orElse(now);
+    drainRate.recordVerdict(now);
     selector.recordVerdict(state, job, verdict, Duration.between(startedAt, now), now);
     findLeaseId(job, workerId)
         .ifPresent(

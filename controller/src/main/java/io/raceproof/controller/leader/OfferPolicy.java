@@ -37,6 +37,9 @@ final class OfferPolicy {
   /** Limits the repeated offers of waiting samples to 1,000 per second. */
   private static final Duration SAMPLE_SPACING = Duration.ofMillis(1);
 
+  /** An expiring sample is assembled if the sandboxes will reach it within this time. */
+  static final Duration MAX_SAMPLE_WAIT = Duration.ofMinutes(5);
+
   private static final long SAMPLE_MILLIS = 10_000;
   private static final long DEFERRED_MILLIS = 1000;
   private static final long COUNTED_MILLIS = 2000;
@@ -56,6 +59,7 @@ final class OfferPolicy {
 
   private final Reservations reservations;
   private final UntestedClasses untested;
+  private final DrainRate drainRate;
   private final SuppressionFilter suppressions;
   private final Representatives representatives = new Representatives();
   private final RetrySchedule retries = new RetrySchedule();
@@ -63,10 +67,15 @@ final class OfferPolicy {
   private Duration retrySpacing = RETRY_SPACING;
   private Duration sampleSpacing = SAMPLE_SPACING;
 
-  OfferPolicy(Reservations reservations, UntestedClasses untested, SuppressionFilter suppressions) {
+  OfferPolicy(
+      Reservations reservations,
+      UntestedClasses untested,
+      DrainRate drainRate,
+      SuppressionFilter suppressions) {
     this.suppressions = suppressions;
     this.reservations = reservations;
     this.untested = untested;
+    this.drainRate = drainRate;
   }
 
   void scaleLimits(int collectorCount, OfferSpacing spacing) {
@@ -99,7 +108,7 @@ final class OfferPolicy {
       return history.getClassHistory(witness).isUntested() ? deferral.markUntested() : deferral;
     }
     if (isWaitingSample(state, history, witness, capacity, now)) {
-      return deferSample(witness, now);
+      return tryReserveExpiringSample(offer, capacity, now) ? ACCEPTED : deferSample(witness, now);
     }
     if (offer.complete()) {
       OfferDecision decision = decideReplay(state, history, reported, offer, capacity, now);
@@ -136,6 +145,15 @@ final class OfferPolicy {
         && state.getJobs().countClassJobs(history.getId(), classHistory.witnessClass()) == 0
         && !capacity.canAdmitSample(
             representatives.findNovelty(state, witness, now), reservationCount);
+  }
+
+  private boolean tryReserveExpiringSample(
+      WitnessOffer offer, QueueCapacity capacity, Instant now) {
+    return offer.complete()
+        && Job.isExpiring(offer.witness(), now)
+        && capacity.canAdmitExpiringSample(
+            drainRate.predictVerdictCount(MAX_SAMPLE_WAIT, now), reservations.getCount())
+        && reservations.tryReserve(offer, Quota.EXPIRING_SAMPLE, now);
   }
 
   /**

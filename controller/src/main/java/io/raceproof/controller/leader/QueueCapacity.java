@@ -93,6 +93,12 @@ record QueueCapacity(
     };
   }
 
+  /** Such samples leave a quarter of the overflow to new code. */
+  boolean canAdmitExpiringSample(long predictedVerdictCount, int reservationCount) {
+    return totalCount + reservationCount
+        < Math.min(predictedVerdictCount, computeTotalLimit(slotCount) * 3L / 4);
+  }
+
   boolean isOverflowFull() {
     return totalCount >= computeTotalLimit(slotCount);
   }

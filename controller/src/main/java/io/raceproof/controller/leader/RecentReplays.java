@@ -49,6 +49,7 @@ final class RecentReplays {
     PATTERN_REPLAYS,
     CODE_DISMISSALS,
     CODE_PROOFS,
+    ENDPOINT_PATTERN_PROOFS,
     NEW_ANOMALY_VERDICTS,
     SITE_CLASS_VERDICTS,
     SIGNATURE_CLASS_VERDICTS,
@@ -115,6 +116,10 @@ final class RecentReplays {
     if (verdict instanceof Verdict.Reproduced) {
       addReplays(state, job, PROOF_WEIGHT - 1);
       addCount(Counter.CODE_PROOFS, job.hints().codeId(), 1);
+      addCount(
+          Counter.ENDPOINT_PATTERN_PROOFS,
+          addAnomaly(hashEndpointsAndPattern(state, job), job.witness()),
+          1);
       provenSignatures.put(sites, new ProvenSignature(job.groupId(), now));
     } else if (verdict.dismissesWitness()) {
       addCount(Counter.CODE_DISMISSALS, addAnomaly(job.hints().codeId(), job.witness()), 1);
@@ -184,11 +189,28 @@ final class RecentReplays {
    * Whether the sites of {@code job} have had a new anomaly replayed that is at least as strong.
    */
   boolean hasAnomalyReplay(Job job) {
-    long siteHash = SitePair.of(job).hashIds();
+    return hasCountOfAnomaly(Counter.NEW_ANOMALY_VERDICTS, SitePair.of(job).hashIds(), job);
+  }
+
+  /**
+   * Whether the endpoints of {@code job} have reproduced a race on its key pattern, at any sites
+   * and with an anomaly that is at least as strong.
+   */
+  boolean hasProvenEndpoints(ControllerState state, Job job) {
+    return hasCountOfAnomaly(
+        Counter.ENDPOINT_PATTERN_PROOFS, hashEndpointsAndPattern(state, job), job);
+  }
+
+  /** Whether {@code id} has a count with the anomaly of {@code job} or a stronger one. */
+  private boolean hasCountOfAnomaly(Counter counter, long id, Job job) {
     return Stream.of(Anomaly.values())
         .filter(anomaly -> anomaly.compareTo(job.witness().anomaly()) <= 0)
-        .anyMatch(
-            anomaly -> getCount(Counter.NEW_ANOMALY_VERDICTS, addAnomaly(siteHash, anomaly)) > 0);
+        .anyMatch(anomaly -> getCount(counter, addAnomaly(id, anomaly)) > 0);
+  }
+
+  private static long hashEndpointsAndPattern(ControllerState state, Job job) {
+    return Hashing.combineHashes(
+        getEndpointPairId(state, job), job.witness().signature().patternId());
   }
 
   /** Whether the sites and class of {@code job} have been replayed on another key pattern. */

@@ -6,6 +6,7 @@ import io.raceproof.protocol.cluster.ReplayJob;
 import io.raceproof.protocol.finding.Severity;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.Anomaly;
+import io.raceproof.protocol.witness.Signature;
 import io.raceproof.protocol.witness.Witness;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import java.util.function.ToIntFunction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Many flows, each with its own endpoints, whose classes all wait for one slot. */
@@ -126,6 +128,31 @@ class BurstSchedulingTest {
     Witness unproven = submitClass(2, 4, 1, Anomaly.NONE);
 
     assertThat(refuteJobs(1)).containsExactly(unproven);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, SHARED_CHECK, false", "1, OVERWRITTEN_READ, true", "3, SHARED_CHECK, true"})
+  void otherSitesOfAReproducedRaceAreNewOnlyWithOtherEndpointsOrAStrongerAnomaly(
+      int endpointId, Anomaly anomaly, boolean expectedFirst) throws IOException {
+    submitClass(1, 1, 1, Anomaly.SHARED_CHECK);
+    leader.completeJob(leader.leaseJob(), Samples.createConfirmed("cause"));
+    submitClass(2, 2, 1, Anomaly.NONE);
+    Witness base = Samples.createWitness(1, 1, anomaly);
+    Witness otherSites =
+        new Witness(
+            Signature.of(1, 8, 9),
+            1,
+            anomaly,
+            base.keyHash(),
+            base.first(),
+            base.second(),
+            List.of(),
+            base.startMicros(),
+            base.endMicros());
+    leader.submitCandidate(
+        Samples.createCandidate(otherSites, Samples.SERVICE, "build-1", endpointId));
+
+    assertThat(refuteJobs(1).contains(otherSites)).isEqualTo(expectedFirst);
   }
 
   @Test

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Admission behind a backlog of likely harmless jobs. Each of those is as large as 32 jobs. */
@@ -57,6 +58,22 @@ class CallerSamplingTest {
     assertThat(leader.getStatus().replayQueue().deferred()).isEqualTo(1);
     leader.advanceSeconds(40);
     assertThat(leader.getStatus().replayQueue().shed()).isEqualTo(1);
+  }
+
+  /** The queue holds as much as 1,024 jobs, which 300 verdicts per minute drain in 205 s. */
+  @ParameterizedTest
+  @CsvSource({"300, 30, true", "300, 29, false", "200, 30, false", "300, 60, false"})
+  void expiringSampleIsAssembledIfTheSandboxesWillReachIt(
+      int verdictCount, int ageSeconds, boolean expected) throws IOException {
+    addRepresentative();
+    for (int index = 0; index < verdictCount; index++) {
+      leader.replayWitness(createWitness(Anomaly.NONE), Samples.REFUTED);
+    }
+    addHarmlessJobs(JOBS_PER_QUARTER);
+    Witness sample = createSample(CODE_GROUP_ID, CALLER_GROUP_ID);
+    leader.advanceSeconds(ageSeconds);
+
+    assertThat(leader.offerWitness(sample).accepted()).isEqualTo(expected);
   }
 
   @Test

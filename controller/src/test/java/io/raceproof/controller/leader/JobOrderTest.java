@@ -221,6 +221,57 @@ class JobOrderTest {
         .hasSize(14);
   }
 
+  /** A worker keeps the 12 services that it used last, and 40 services have 50 jobs each. */
+  @Test
+  void backlogOfLikelyHarmlessJobsStartsEachServiceAboutOnce() throws IOException {
+    for (int signature = 0; signature < 2000; signature++) {
+      submitJob(
+          createWitness(signature, 1, Anomaly.NONE), "service-" + signature % 40, LIKELY_HARMLESS);
+    }
+    List<String> warmServices = new ArrayList<>();
+    int startCount = 0;
+
+    for (int jobCount = 0; jobCount < 2000; jobCount++) {
+      Witness witness = refuteJobs(1, warmServices.toArray(String[]::new)).get(0);
+      String service = "service-" + witness.signature().patternId() % 40;
+      startCount += warmServices.remove(service) ? 0 : 1;
+      warmServices.add(0, service);
+      warmServices.subList(Math.min(12, warmServices.size()), warmServices.size()).clear();
+    }
+
+    assertThat(startCount).isBetween(40, 100);
+  }
+
+  @Test
+  void likelyHarmlessJobOfAColdServiceDoesNotWaitForAllWarmOnes() throws IOException {
+    Witness cold = createWitness(1, 1, Anomaly.NONE);
+    submitJob(cold, "cold", LIKELY_HARMLESS);
+    for (int signature = 2; signature < 100; signature++) {
+      submitJob(createWitness(signature, 1, Anomaly.NONE), "warm", LIKELY_HARMLESS);
+    }
+
+    assertThat(refuteJobs(JobSelector.LEASES_PER_UNPLACED_HARMLESS_JOB, "warm")).endsWith(cold);
+  }
+
+  @Test
+  void likelyHarmlessJobOfAWarmServiceTakesAReservedSlotUnlessANewAnomalyRuns() throws IOException {
+    leader.reportWorker(TestLeader.WORKER, 1);
+    leader.reportWorker("second", 1);
+    for (int signature = 1; signature <= 10; signature++) {
+      submitJob(createAnomaly(signature), Samples.SERVICE, LIKELY_HARMLESS);
+    }
+    assertThat(Stream.of(leader.leaseJob(), leader.leaseJob(), leader.leaseJob()))
+        .doesNotContainNull();
+    ReplayJob warm = leader.leaseJob(Samples.SERVICE);
+    assertThat(warm).isNotNull();
+    leader.completeJob(warm, REFUTED);
+    Witness bug = createAnomaly(100);
+    submitJob(bug, "cold", ConflictHints.NONE);
+
+    assertThat(leader.leaseJob(Samples.SERVICE).decodeCandidate().witness()).isEqualTo(bug);
+    assertThat(leader.leaseJob(Samples.SERVICE)).isNull();
+  }
+
   @Test
   void newJobBrieflyWaitsForAnIdleWorkerThatHasItsServiceRunning() throws IOException {
     ReplayQueue queue = leader.getService(ReplayQueue.class);

@@ -1,0 +1,73 @@
+# Draining the harmless backlog
+
+## Problem
+
+At 400 services in deep checkouts, over 150 harmless classes arrived per second and 32 sandbox cores refuted 5.4. That is 6 core-seconds for each class.
+
+Two captures of `bin/fleet verify --services 400 --processes 12 --depth 15-40 --rows 0 --seed 3` ran without a worker, at 10 and 7 checkouts/s. The second began with full audit logs, as at the peak.
+Their stored candidates were then planned, and replayed by one slot on four cores of a shared machine.
+
+| Kind of job | First capture | Second | Cost in a warm slot |
+|---|---|---|---|
+| Appends to a log that is not full, which commute | 1,106 | 12 | No run. 80 ms of CPU, a third of it in the worker |
+| A single key: cache fills, and appends to a full log | 106 | 161 | 7 to 9 runs, 0.5 to 1.0 s |
+| The same, if the slot must start the service | | | 4 to 7 s |
+| Subtrees | 2 | 2 | Not measured |
+
+So a start was most of the cost. Half of the leases of a long tier took the newest class, wherever it was warm, and a warm job lost to any job with fewer replays.
+
+## Sharing a proof between callers: rejected
+
+A single-key replay shows that two handlers give the same responses and commands in any order. The design review proposed to remember that by the handlers' builds, endpoints, sites, statuses and kind of value.
+
+**That key is unsound.** The replay shows it for the requests that it ran, and the caller chooses the request:
+
+```java
+if (redis.get(key) == null) {
+  redis.set(key, load());
+} else if (request.exclusive) {
+  return CONFLICT;
+}
+return OK;
+```
+
+One caller never sets `exclusive`, and its race is harmless. Another always does, and charges after `OK`. When two of its requests both miss, its recording has the first caller's sites, statuses and values, and it charges twice.
+Today that caller has its own class, whose serial orders show the difference. A shared proof would call it `refuted`, where a shed class is at least `incomplete`.
+
+| Stricter key | Why not |
+|---|---|
+| Also the request's flags and words | `amount > 1000` does the same with a number, and a caller's amounts may all be large |
+| Also each value that the proof's comparisons used | A derived operand, such as `2 * amount`, matches no field |
+| The branches of one run of the new caller | It needs the process, which is the cost. `hit && exclusive` also needs both serial orders |
+| All of both subtrees' data | Sound, and nearly what `SearchMemo` has. It shares nothing more |
+
+| Distinct keys among the single-key candidates | Of 106 | Of 161 |
+|---|---|---|
+| The two entries' sites | 65 | 69 |
+| And their sequences of sites and kinds of value, which is the review's key | 102 | 97 |
+| And their responses | 103 | 107 |
+| And their requests, apart from ids, amounts and free text | 106 | 110 |
+| The same two traces and key, which `SearchMemo` shares already | 106 | 111 |
+
+The captures have few callers for each handler, so the loose keys would share more at the peak. They were not counted there.
+
+## What was built
+
+| Change | Reason |
+|---|---|
+| A worker gets the likely harmless jobs of its running services in 30 leases of 31 | A start then serves all queued jobs of its service. The jobs of one pair of traces also meet one worker's memo |
+| The worker picks the slot that runs the conflict's service | It counted all services of both checkouts, of which a single-key replay runs one or two |
+| Such a job may take a reserved slot while no new anomaly runs | It ends within a second, so a quarter of the slots idled for nothing |
+| A slot that ends its job wakes the dispatcher | A job without a run takes less than the 100 ms between polls |
+| An expiring sample is assembled if the last minute's verdicts would reach it in 5 minutes | The fixed limit of 2,048 jobs shed classes that a fast queue would have reached |
+
+Assembling a candidate only once a slot is free was rejected again. A sampled class retains no log, so its stored candidate is what keeps it from being shed. The 3,592 candidates of the run that leased 177 were the queue filling up;
+a full queue admits one for each verdict.
+
+## The burst of shallow bugs
+
+One run of the 136-bug burst on 32 idle cores made 647 replays in 315 s, with 1,179 process starts for a catalog of six services. Waiting for them was a third of the slot time.
+
+A worker opened an extra sandbox for each minimization, and closed the warm one when that ended. On four cores, 23 jobs used 11 sandboxes, each with a cold engine and cold services. The extra ones now stay while jobs wait.
+
+A tenth of the slot time went to further signatures of flows that had been reproduced already. An anomaly is no longer new if its endpoints have reproduced one as strong on its key pattern.
