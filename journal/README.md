@@ -67,6 +67,7 @@ Each entry records one design decision or measurement: the problem, the options 
 - [Replay scheduling](replay-scheduling.md)
 - [The indexed replay queue](replay-queue.md)
 - [Sampling callers, and slots for new anomalies](caller-sampling.md)
+- [Draining the harmless backlog, and why callers share no proof](harmless-backlog.md)
 - [Kept candidates and report variants](kept-candidates.md)
 - [Anomalies and decisions](decisions.md)
 - [An overloaded leader](leader-overload.md)
