@@ -101,6 +101,7 @@ final class StandInWorkers implements AutoCloseable {
             new NodeReport.Sandbox("bubblewrap", slotCount, Map.of(), 0),
             /* configurationInvalid= */ false,
             /* diskFailing= */ false,
+            0,
             0);
     while (!threads.isShutdown()) {
       registry.reportNode(report);

@@ -43,7 +43,7 @@ public final class ExampleRepair {
   private final ExampleService local;
   private final Supplier<ClusterMap> maps;
   private final Function<Member, ExampleHolder> holders;
-  private long repairedEpoch = -1;
+  private volatile long repairedEpoch;
   private int idleCallCount;
   private long knownCorruptFileCount;
 
@@ -76,6 +76,11 @@ public final class ExampleRepair {
   /** Whether this process has copied every example that had too few holders when it joined. */
   public boolean isRecovered() {
     return recovered;
+  }
+
+  /** Returns the map's epoch in the last complete round, or 0. */
+  public long getRepairedEpoch() {
+    return repairedEpoch;
   }
 
   /** Whether, under the current map, the other collectors hold every example of this one. */

@@ -30,6 +30,7 @@ public final class LeaderServices {
   private final RetryService retries;
   private final RecheckScheduler rechecks;
   private final LostBlobReviewer lostBlobs;
+  private final ReplacementReviewer replacements;
   private final CountReplicator counts;
   private final ClockMonitor clockMonitor = new ClockMonitor();
   private final List<Object> services;
@@ -60,6 +61,7 @@ public final class LeaderServices {
     retries = new RetryService(access, nodes, configuration);
     rechecks = new RecheckScheduler(access, coverage, retries, configuration);
     lostBlobs = new LostBlobReviewer(access, blobs);
+    replacements = new ReplacementReviewer(access, nodes);
     FindingService findings = new FindingService(access, admission, coverage, configuration);
     counts = new CountReplicator(access, coverage, untested);
     WebhookService webhook = new WebhookService(access, coverage);
@@ -117,6 +119,7 @@ public final class LeaderServices {
       admission.expireOffers();
       admission.saveUntestedClasses();
       lostBlobs.reviewBlobs();
+      replacements.markReplacedCollectors();
       reviewer.enqueueReruns();
       retries.enqueueRetries();
       rechecks.updateRechecks();

@@ -110,7 +110,11 @@ final class StatusService implements StatusSource, NodeDirectory {
 
   @Override
   public List<NodeStatus> listNodes() throws IOException {
-    return access.readLinearizable(state -> convertNodes(state, describeNodes(state)));
+    return access.readLinearizable(
+        state ->
+            convertNodes(state, describeNodes(state)).stream()
+                .filter(node -> !state.getMembership().isReplaced(node.id()))
+                .toList());
   }
 
   private static List<NodeStatus> convertNodes(ControllerState state, List<NodeStatus> nodes) {

@@ -239,6 +239,8 @@ public final class ControllerState implements ReplicatedState {
       getMembership().expireCollectors(expire.incarnations(), upgraded);
     } else if (command instanceof StateCommand.SetDraining drain) {
       getMembership().setDraining(drain.nodeId(), drain.draining(), upgraded);
+    } else if (command instanceof StateCommand.MarkReplaced mark) {
+      getMembership().markReplaced(mark.nodeIds(), mark.mapEpoch());
     } else if (command instanceof StateCommand.UpdateRoster update) {
       getRoster().applyUpdate(update);
     } else if (command instanceof StateCommand.SaveCoverage save) {

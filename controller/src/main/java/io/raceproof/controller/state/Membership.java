@@ -1,5 +1,6 @@
 package io.raceproof.controller.state;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.raceproof.protocol.cluster.ClusterMap;
 import io.raceproof.protocol.cluster.Member;
 import java.time.Duration;
@@ -30,6 +31,9 @@ public final class Membership {
   private final SortedMap<String, Rejoins> rejoins = new TreeMap<>();
   private ClusterMap map = ClusterMap.EMPTY;
 
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  private final SortedSet<String> replacedIds = new TreeSet<>();
+
   private record Rejoins(long incarnation, int count, Instant lastAt) {}
 
   /** Returns how often this incarnation has recently returned after it was declared dead. */
@@ -54,6 +58,11 @@ public final class Membership {
     return drainingIds.contains(nodeId);
   }
 
+  /** Whether the collector has left the map, and the others have since copied all its examples. */
+  public boolean isReplaced(String nodeId) {
+    return replacedIds.contains(nodeId);
+  }
+
   public ClusterMap getMap() {
     return map;
   }
@@ -71,6 +80,13 @@ public final class Membership {
     nodes.remove(nodeId);
     rejoins.remove(nodeId);
     drainingIds.remove(nodeId);
+    replacedIds.remove(nodeId);
+  }
+
+  void markReplaced(List<String> nodeIds, long mapEpoch) {
+    if (mapEpoch == map.epoch()) {
+      nodeIds.stream().filter(nodes::containsKey).forEach(replacedIds::add);
+    }
   }
 
   void addCollector(Member member, long knownEpoch, Instant at, boolean upgraded) {
@@ -118,6 +134,7 @@ public final class Membership {
 
   private void rebalancePartitions(List<Member> collectors, boolean upgraded) {
     map = map.rebalancePartitions(collectors, drainingIds);
+    collectors.forEach(collector -> replacedIds.remove(collector.id()));
     long complete = 0;
     long incomplete = 0;
     for (StateCommand.WindowCounts counts : List.copyOf(windowCounts.values())) {

@@ -44,6 +44,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = StateCommand.SaveCoverage.class, name = "save_coverage"),
   @JsonSubTypes.Type(value = StateCommand.AddOccurrences.class, name = "add_occurrences"),
   @JsonSubTypes.Type(value = StateCommand.MarkIncomplete.class, name = "mark_incomplete"),
+  @JsonSubTypes.Type(value = StateCommand.MarkReplaced.class, name = "mark_replaced"),
   @JsonSubTypes.Type(value = StateCommand.MarkUntested.class, name = "mark_untested"),
   @JsonSubTypes.Type(value = StateCommand.EnqueueCandidate.class, name = "enqueue_candidate"),
   @JsonSubTypes.Type(value = StateCommand.EnqueueReruns.class, name = "enqueue_reruns"),
@@ -82,6 +83,11 @@ public sealed interface StateCommand {
   record ExpireCollectors(Set<Long> incarnations) implements StateCommand {}
 
   record SetDraining(String nodeId, boolean draining) implements StateCommand {}
+
+  /**
+   * The collectors of the map {@code mapEpoch} hold every example of the absent {@code nodeIds}.
+   */
+  record MarkReplaced(List<String> nodeIds, long mapEpoch) implements StateCommand {}
 
   record UpdateRoster(
       List<EmitterRegistration> registrations,

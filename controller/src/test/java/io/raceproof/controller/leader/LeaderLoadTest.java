@@ -260,7 +260,7 @@ class LeaderLoadTest {
   private void reportNode(Member member) throws IOException {
     leader
         .getService(NodeRegistry.class)
-        .reportNode(new NodeReport(member, 1, null, false, false, 0));
+        .reportNode(new NodeReport(member, 1, null, false, false, 0, 0));
   }
 
   /** {@code held} is the reply whose assignment the collector has. */

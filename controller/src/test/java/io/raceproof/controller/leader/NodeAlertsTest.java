@@ -60,7 +60,7 @@ class NodeAlertsTest {
     var sandbox = new NodeReport.Sandbox("bubblewrap", /* slotCount= */ 0, Map.of(), 0);
     var report =
         new NodeReport(
-            member, 1, sandbox, /* configurationInvalid= */ false, /* diskFailing= */ false, 0);
+            member, 1, sandbox, /* configurationInvalid= */ false, /* diskFailing= */ false, 0, 0);
 
     assertThat(CoverageAlerts.listAlerts(List.of(report), List.of()))
         .singleElement()
@@ -73,7 +73,7 @@ class NodeAlertsTest {
     Member member = new Member("c1", 1, Set.of(Role.CONTROLLER), "c1", "http://c1", "");
     var report =
         new NodeReport(
-            member, 1, null, /* configurationInvalid= */ false, /* diskFailing= */ true, 0);
+            member, 1, null, /* configurationInvalid= */ false, /* diskFailing= */ true, 0, 0);
 
     assertThat(CoverageAlerts.listAlerts(List.of(report), List.of()))
         .singleElement()

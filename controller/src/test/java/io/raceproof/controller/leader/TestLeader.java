@@ -122,6 +122,7 @@ final class TestLeader implements Consensus {
                 new NodeReport.Sandbox("bubblewrap", 2, fingerprints, settingsFingerprint),
                 /* configurationInvalid= */ false,
                 /* diskFailing= */ false,
+                0,
                 0));
   }
 

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param configurationInvalid whether the node's last reload of its configuration failed
  * @param diskFailing whether the node's disk fails or hangs
  * @param corruptionCount the stored records and files that this process has found corrupt
+ * @param exampleRepairEpoch the map epoch under which this collector last copied its share of the
+ *     examples that had too few holders; 0 if it has not, or runs an earlier release
  */
 public record NodeReport(
     Member member,
@@ -17,7 +19,8 @@ public record NodeReport(
     @Nullable Sandbox sandbox,
     boolean configurationInvalid,
     boolean diskFailing,
-    long corruptionCount) {
+    long corruptionCount,
+    long exampleRepairEpoch) {
   /**
    * The state of a sandbox worker.
    *

@@ -11,7 +11,6 @@ import io.raceproof.sandbox.router.HttpTransport;
 import io.raceproof.sandbox.testbed.ServiceProcess.State;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -67,9 +66,11 @@ final class Startup {
           ready.forEach(process -> process.setState(State.FRESH));
           return ready;
         }
+        // Unreachable processes come first. A sort would throw if one began to listen meanwhile.
         starting.stream()
-            .sorted(Comparator.comparing(Startup::isReachable))
+            .filter(process -> !isReachable(process))
             .forEach(process -> requireTimeLeft(process, detector));
+        starting.forEach(process -> requireTimeLeft(process, detector));
         LockSupport.parkNanos(POLL_INTERVAL.toNanos());
       }
       return List.of();

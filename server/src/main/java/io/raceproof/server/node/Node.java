@@ -75,6 +75,7 @@ public final class Node implements AutoCloseable {
   private final Deque<AutoCloseable> components = new ArrayDeque<>();
 
   private volatile @Nullable Collector collector;
+  private volatile @Nullable ExampleRepair exampleRepair;
 
   private Node(NodeOptions options, ConfigurationSource configuration) {
     this.options = options;
@@ -143,6 +144,9 @@ public final class Node implements AutoCloseable {
                 reporter.sendReport(
                     isDiskFailing(controller),
                     countCorruptions(controller),
+                    Optional.ofNullable(exampleRepair)
+                        .map(ExampleRepair::getRepairedEpoch)
+                        .orElse(0L),
                     worker == null ? 0 : worker.countUsableSlots())));
     components.push(
         PeriodicTask.start(
@@ -267,6 +271,7 @@ public final class Node implements AutoCloseable {
     components.push(
         PeriodicTask.start("example-repair", EXAMPLE_REPAIR_INTERVAL, repair::runRoundIfDue));
     collector = started;
+    exampleRepair = repair;
     ReaderReporter readers =
         new ReaderReporter(
             options.member().id(),

@@ -67,7 +67,8 @@ final class NodeReporter {
             .orElse(ofEntries);
   }
 
-  void sendReport(boolean diskFailing, long corruptionCount, int usableSlotCount)
+  void sendReport(
+      boolean diskFailing, long corruptionCount, long exampleRepairEpoch, int usableSlotCount)
       throws IOException {
     SandboxOptions sandbox = options.sandbox();
     NodeReport report =
@@ -83,7 +84,8 @@ final class NodeReporter {
                     settingsFingerprint),
             !configuration.isValid(),
             diskFailing,
-            corruptionCount);
+            corruptionCount,
+            exampleRepairEpoch);
     if (options.member().roles().equals(Set.of(Role.COLLECTOR))
         && report.equals(receivedReport)
         && System.nanoTime() - nextRepeatNanos < 0) {

@@ -1,0 +1,116 @@
+package io.raceproof.controller.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raceproof.protocol.cluster.CollectorHealth;
+import io.raceproof.protocol.cluster.CollectorHeartbeat;
+import io.raceproof.protocol.cluster.CollectorRegistry;
+import io.raceproof.protocol.cluster.Member;
+import io.raceproof.protocol.cluster.NodeDirectory;
+import io.raceproof.protocol.cluster.NodeRegistry;
+import io.raceproof.protocol.cluster.NodeReport;
+import io.raceproof.protocol.cluster.Role;
+import io.raceproof.protocol.status.NodeStatus;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The first letter of a collector's id is its zone. */
+class ReplacedCollectorTest {
+  private final TestLeader leader = new TestLeader();
+  private final Map<String, Long> knownEpochs = new HashMap<>();
+  private String unrepairedId = "";
+
+  @BeforeEach
+  void startCollectors() throws IOException {
+    runCollectors("a1", "a2", "b1", "b2", "c1", "c2");
+  }
+
+  @Test
+  void collectorStopsCountingOnceAllOthersHaveRepairedItsExamples() throws IOException {
+    unrepairedId = "c2";
+    runCollectors("a2", "b1", "b2", "c1", "c2");
+    assertThat(listHolderIds()).contains("a1");
+
+    unrepairedId = "";
+    runCollectors("a2", "b1", "b2", "c1", "c2");
+    leader.startTerm();
+
+    assertThat(listHolderIds()).containsExactly("a2", "b1", "b2", "c1", "c2");
+    assertThat(leader.getStatus().findNode("a1")).isPresent();
+  }
+
+  @Test
+  void zoneThatIsLostAfterACollectorIsReplacedToo() throws IOException {
+    runCollectors("a2", "b1", "b2", "c1", "c2");
+    runCollectors("a2", "b1", "b2");
+
+    assertThat(listHolderIds()).containsExactly("a2", "b1", "b2");
+  }
+
+  @Test
+  void collectorsOfTwoZonesThatFailTogetherKeepCounting() throws IOException {
+    runCollectors("a2", "b2", "c1", "c2");
+
+    assertThat(listHolderIds()).contains("a1", "b1");
+  }
+
+  @Test
+  void restartedCollectorCountsAgain() throws IOException {
+    runCollectors("a2", "b1", "b2", "c1", "c2");
+    knownEpochs.remove("a1");
+    runCollectors("a1", "a2", "b1", "b2", "c1", "c2");
+
+    assertThat(listHolderIds()).contains("a1");
+  }
+
+  private List<String> listHolderIds() throws IOException {
+    return leader.getService(NodeDirectory.class).listNodes().stream().map(NodeStatus::id).toList();
+  }
+
+  private void runCollectors(String... ids) throws IOException {
+    for (int second = 0; second < 25; second++) {
+      for (String id : ids) {
+        Member member =
+            new Member(
+                id,
+                id.hashCode(),
+                Set.of(Role.COLLECTOR),
+                Member.formatFailureDomain(id.substring(0, 1), id),
+                "http://" + id,
+                id + ":1");
+        var heartbeat =
+            new CollectorHeartbeat(
+                member,
+                knownEpochs.getOrDefault(id, 0L),
+                0,
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                CollectorHealth.NORMAL,
+                null);
+        var assignment =
+            leader.getService(CollectorRegistry.class).sendHeartbeat(heartbeat).assignment();
+        long epoch = assignment == null ? heartbeat.mapEpoch() : assignment.map().epoch();
+        knownEpochs.put(id, epoch);
+        leader
+            .getService(NodeRegistry.class)
+            .reportNode(
+                new NodeReport(
+                    member,
+                    1,
+                    null,
+                    /* configurationInvalid= */ false,
+                    /* diskFailing= */ false,
+                    0,
+                    id.equals(unrepairedId) ? 0 : epoch));
+      }
+      leader.advanceSeconds(1);
+    }
+  }
+}
