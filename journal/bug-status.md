@@ -131,7 +131,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | T3 | On saturated CPUs with faults, reports take over ten minutes | Open | `open/saturated-cpus` | |
 | T4 | Deep reports miss the target of 30 s | Open | `bin/fleet verify --depth 30` | The validation has lengthened them |
 | T5 | A new bug waits while all slots replay other anomalies | Open | None | |
-| T6 | Two stopped collectors delay reports by two minutes | Open | `open/drained-collectors` | |
+| T6 | Two stopped collectors delay reports by two minutes | Open | `ReplacedCollectorTest`, `operator/drained-collectors` | [replaced-collector](bugs/replaced-collector-blocked-replays.md). Fixed unless they fail together, which has no case |
 | T7 | A race between a hot key's busiest sites waits for their harmless classes | Open | `HotKeyBacklogTest` (`key-backlog`) | |
 | T8 | Every map change reads the whole retained log | Open | None | New races no longer wait for it ([new-races-waited-for-the-old-log](bugs/new-races-waited-for-the-old-log.md)). The read remains |
 | T9 | A checkout of 15 hops in three processes is not sliced, and takes minutes | Open | `bin/fleet verify --services 15 --depth 15 --processes 3 --flows stock/write-back` | |

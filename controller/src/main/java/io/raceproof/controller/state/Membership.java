@@ -85,7 +85,8 @@ public final class Membership {
 
   void markReplaced(List<String> nodeIds, long mapEpoch) {
     if (mapEpoch == map.epoch()) {
-      nodeIds.stream().filter(nodes::containsKey).forEach(replacedIds::add);
+      replacedIds.addAll(nodeIds);
+      replacedIds.retainAll(nodes.keySet());
     }
   }
 
