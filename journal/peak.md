@@ -154,3 +154,22 @@ The services' CPU per checkout was 38 ms against 30 ms, from an earlier point of
 The leader's redesign, the collectors' bounds and the analysis of fresh data first have run only on one machine. Do 42 collectors and three two-core controllers stay timely with 2,500 emitters and 6 million events/s,
 and recover from a slow collector, a destroyed one, a killed leader and a lost zone? The costs that grow with peers and emitters do not show on 32 cores.
 Generated traffic alone has too few classes to load the leader, so one cell of 400 live services runs beside it.
+
+### Answer
+
+`73bf7f3c` ran once on 86 machines, for 91 core-hours, after a rehearsal of 2. There were 42 collectors in three zones, six workers with six slots on eight cores, 420 live processes and 2,100 generated emitters.
+They sent 5.7 million events/s, of which 1,900 checkouts/s were live. So the collectors had the peak's peers, emitters and bytes, but a twelfth of its pairing.
+
+| Second | Event | Result |
+|---|---|---|
+| 0 to 265 | No fault | One leader, at 1.0 core. Every status answered, and every window was complete, 2.6 s after its end at the median |
+| 267 | 24 busy loops on one collector, for 50 s | No incomplete window. The slowest 1% took 4.3 s |
+| 337 | A collector is destroyed | No incomplete window. Ten timely windows in a row after 5 s. The replay of 300 s of log took 26 s |
+| 402 | The leader is killed | No incomplete window, and timely after 4 s |
+| 477 to 567 | A zone with 14 collectors and the new leader is cut off | **No complete window.** [Emitters walked through the zone](bugs/emitters-walked-through-a-lost-zone.md), and [replays failed](bugs/replaced-collector-blocked-replays.md). 9 million events were sampled out |
+| 567 to 630 | The zone returns | **No window decided for 30 s,** and 34 million events sampled out, with half of the collectors' cores idle |
+
+**The sandboxes were the limit from the first wave on.** 10 of 42 bugs were reported, after 162 s at the median, and 17 reproduced. None of 115 correct flows was reported.
+A validation took 68 to 309 s on the saturated workers, and from 380 to 530 s the 36 slots ended about 70 jobs. Three proofs were of a near miss, while the occurrence that did the harm waited. Three replays [failed in a sort](bugs/sort-by-a-changing-key.md).
+
+The earlier tables counted each sent packet three times, on two tunnels and the interface beneath them. So the collectors of the third peak sent about 0.7 GB/s to store 0.6, and not 2.1.

@@ -37,7 +37,7 @@ Further workers joined 96 s and 72 s after the first harms, when all but one of 
 | Controllers | 16; 6; 0.2; 1; 77 | 10; 8; 0.5; 7; 75 |
 | Sandbox workers | 43; 17; 0; 3; 37 | 55; 18; 0; 11; 17 |
 | Fleet hosts | 36; 25; 0; 12; 27 | 37; 20; 0; 8; 35 |
-| Collectors' MB/s sent; written | 1,735; 341 | 424; 154 |
+| Collectors' MB/s sent, which counts each packet on three interfaces; written | 1,735; 341 | 424; 154 |
 | *Slot time: process starts; search; proof; minimization* | 28; 70; 2; 1% | 20; 65; 7; 8% |
 | **Waiting for what** | Batches waited in the emitters for credits, and credits for the slowest collector's analysis | A bug waited for its own job, which runs on one core |
 | **Why the last were last** | Slower machines: for 20 s one analysis thread was 94% busy while the median one was idle. Two bugs then stayed incomplete, one was inconclusive and one an anomaly | More work: the last report's search took 35 s and its proof 36 s. Two bugs ended as anomalies |

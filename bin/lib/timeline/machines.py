@@ -47,7 +47,9 @@ def print_machines(directory: Path, from_time: float, to_time: float) -> None:
             round(core_count),
             *(100 * sum(total["cpu/" + name] for name in names) / core_count for names in states),
             *(100 * total["pressure/" + name] / len(machines) for name in ("cpu", "io")),
-            *(sum_rates(total, prefix) / 1e6 for prefix in ("bytes/sent/", "bytes/written")),
+            # A tunnel's packets also pass through the interface beneath it.
+            max((rate for name, rate in total.items() if name.startswith("bytes/sent/")), default=0) / 1e6,
+            total["bytes/written"] / 1e6,
         ])
         for name, rate in total.most_common():
             if name.startswith(("running/", "program/")) and rate >= MIN_LISTED_CORES * len(machines):
