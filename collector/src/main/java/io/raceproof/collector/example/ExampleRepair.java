@@ -119,7 +119,8 @@ public final class ExampleRepair {
     recovered = true;
     restoring = false;
     repairedEpoch = map.epoch();
-    idleCallCount = 0;
+    // A new map starts all collectors' rounds together, and their idle rounds must not stay so.
+    idleCallCount = stable ? 0 : Math.floorMod(self.incarnation(), CALLS_PER_IDLE_ROUND);
   }
 
   /** Returns, for each site, the copies with its highest rank. */

@@ -13,6 +13,8 @@ import io.raceproof.protocol.cluster.ReaderRegistry;
 import io.raceproof.protocol.codec.FormatException;
 import io.raceproof.protocol.concurrent.PeriodicTask;
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.MessageLink;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.StartupCalls;
@@ -22,6 +24,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -29,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -67,7 +71,8 @@ public final class ExampleService implements ExampleHolder {
     void findLatestReads(List<Long> keyHashes, Consumer<List<AccessRecord>> onResult);
   }
 
-  private record Pending(SiteSampler.Sample sample, int attemptIndex, long dueMicros) {}
+  /** With {@code awaitedMessages}, the trace is whole and only their deliveries are missing. */
+  private record Pending(SiteSampler.Sample sample, int attemptIndex, List<LookupKey> awaitedMessages, long dueMicros) {}
 
   private final Scheduler scheduler;
   private final Worker worker;
@@ -75,7 +80,8 @@ public final class ExampleService implements ExampleHolder {
   private final ReadLookup latestReads;
   private final ExampleStore store;
   private final ExampleScrubber scrubber;
-  private final SiteSampler sampler = new SiteSampler();
+  private final SiteSampler sampler;
+  private final PeerExamples peerExamples;
   private final Queue<Pending> pending =
       new PriorityQueue<>(Comparator.comparingLong(Pending::dueMicros));
 
@@ -94,12 +100,15 @@ public final class ExampleService implements ExampleHolder {
       Scheduler scheduler,
       Worker worker,
       EventLookup lookup,
-      ReadLookup latestReads)
+      ReadLookup latestReads,
+ PeerExamples peerExamples)
       throws IOException {
     this.scheduler = scheduler;
     this.worker = worker;
     this.lookup = lookup;
     this.latestReads = latestReads;
+    this.peerExamples = peerExamples;
+    sampler = new SiteSampler(peerExamples);
     store = new ExampleStore(directory, MAX_STORED_BYTES, InstantSource.system());
     store.loadFiles();
     scrubber = new ExampleScrubber(store);
@@ -112,7 +121,7 @@ public final class ExampleService implements ExampleHolder {
       try {
         sampler
             .selectSamples(batch.sections(), scheduler.getMonotonicMicros())
-            .forEach(sample -> scheduleFetch(sample, 0));
+            .forEach(sample -> scheduleFetch(sample, 0, List.of()));
       } catch (FormatException malformed) {
         // The shuffle reports the batch.
       }
@@ -227,41 +236,79 @@ public final class ExampleService implements ExampleHolder {
     }
   }
 
-  private void scheduleFetch(SiteSampler.Sample sample, int attemptIndex) {
+  private void scheduleFetch(
+      SiteSampler.Sample sample, int attemptIndex, List<LookupKey> awaitedMessages) {
     if (attemptIndex < FETCH_DELAYS.size()) {
       pending.add(
           new Pending(
               sample,
               attemptIndex,
+              awaitedMessages,
               scheduler.getMonotonicMicros()
                   + TimeUnit.MICROSECONDS.convert(FETCH_DELAYS.get(attemptIndex))));
     }
   }
 
   private void fetchDueSamples() {
-    List<Pending> due = new ArrayList<>();
-    Map<Long, Long> startMicrosByTrace = new HashMap<>();
+    Map<Long, Pending> dueByTrace = new LinkedHashMap<>();
+    long now = scheduler.getMonotonicMicros();
     while (!fetching
         && queuedUpdateCount == 0
-        && startMicrosByTrace.size() < MAX_TRACES_PER_FETCH
+        && dueByTrace.size() < MAX_TRACES_PER_FETCH
         && !pending.isEmpty()
-        && pending.element().dueMicros <= scheduler.getMonotonicMicros()) {
+        && pending.element().dueMicros <= now) {
       Pending next = pending.remove();
-      if ((next.attemptIndex > 0 || !next.sample.isRedundant())
-          && startMicrosByTrace.put(next.sample.traceId, next.sample.startMicros) == null) {
-        due.add(next);
+      if (next.attemptIndex > 0 || !sampler.isRedundant(next.sample, now)) {
+        dueByTrace.putIfAbsent(next.sample.traceId, next);
       }
     }
-    if (!due.isEmpty()) {
-      fetching = true;
-      TraceFetch.start(
-          lookup,
-          startMicrosByTrace,
-          extractor -> {
-            fetching = false;
-            due.forEach(fetched -> captureSample(fetched, extractor));
-          });
+    if (dueByTrace.isEmpty()) {
+      return;
     }
+    fetching = true;
+    List<LookupKey> messageKeys =
+        dueByTrace.values().stream().flatMap(due -> due.awaitedMessages.stream()).toList();
+    if (messageKeys.isEmpty()) {
+      fetchSamples(dueByTrace.values());
+    } else {
+      lookup.findEvents(
+          messageKeys, found -> fetchSamples(deferUndelivered(dueByTrace.values(), found)));
+    }
+  }
+
+  /**
+   * Returns those of {@code due} that may have gained an event. A push to a log looks like a
+   * publish, and has no delivery at any attempt.
+   */
+  private List<Pending> deferUndelivered(Collection<Pending> due, List<Event> messageEvents) {
+    Set<Long> deliveredIds =
+        messageEvents.stream()
+            .filter(event -> event.kind() == EventKind.ENTRY)
+            .flatMap(event -> event.messages().stream())
+            .map(MessageLink::messageId)
+            .collect(Collectors.toSet());
+    List<Pending> changed = new ArrayList<>();
+    for (Pending next : due) {
+      if (next.awaitedMessages.isEmpty()
+          || next.awaitedMessages.stream().map(LookupKey::id).anyMatch(deliveredIds::contains)) {
+        changed.add(next);
+      } else {
+        scheduleFetch(next.sample, next.attemptIndex + 1, next.awaitedMessages);
+      }
+    }
+    return changed;
+  }
+
+  private void fetchSamples(Collection<Pending> due) {
+    TraceFetch.start(
+        lookup,
+        due.stream()
+            .collect(
+                Collectors.toMap(next -> next.sample.traceId, next -> next.sample.startMicros)),
+        extractor -> {
+          fetching = false;
+          due.forEach(fetched -> captureSample(fetched, extractor));
+        });
   }
 
   private void captureSample(Pending fetched, ExampleExtractor extractor) {
@@ -270,21 +317,18 @@ public final class ExampleService implements ExampleHolder {
         .flatMap(trace -> trace.events().stream())
         .filter(StartupCalls::isStartupCall)
         .forEach(this::storeStartupCall);
-    boolean delivered =
-        traces.stream()
-            .map(
-                trace ->
-                    trace.events().stream()
-                        .filter(ExampleExtractor::isPublish)
-                        .limit(TraceFetch.MAX_MESSAGES_PER_TRACE))
-            .allMatch(
-                publishes ->
-                    publishes.noneMatch(publish -> extractor.listDeliveries(publish).isEmpty()));
-    if (!delivered || !areWhole(traces)) {
-      scheduleFetch(fetched.sample, fetched.attemptIndex + 1);
-    }
     if (!areWhole(traces)) {
+      scheduleFetch(fetched.sample, fetched.attemptIndex + 1, List.of());
       return;
+    }
+    List<LookupKey> awaitedMessages =
+        traces.stream()
+            .flatMap(TraceFetch::streamPublishes)
+            .filter(publish -> extractor.listDeliveries(publish).isEmpty())
+            .map(TraceFetch::createMessageKey)
+            .toList();
+    if (!awaitedMessages.isEmpty()) {
+      scheduleFetch(fetched.sample, fetched.attemptIndex + 1, awaitedMessages);
     }
     Event root = traces.get(0).events().get(0);
     boolean startupCode = isStartupCode(root);
@@ -292,9 +336,11 @@ public final class ExampleService implements ExampleHolder {
         root.operation().protocol() == Protocol.JOB
             ? scheduler.getMonotonicMicros() + (startupCode ? 0 : SiteSampler.RESAMPLE_MICROS)
             : Long.MAX_VALUE;
-    traces.forEach(trace -> sampler.markCaptured(trace, resampleMicros));
+    List<Long> announcedIds = new ArrayList<>();
+    traces.forEach(trace -> announcedIds.addAll(sampler.markCaptured(trace, resampleMicros)));
     if (!startupCode) {
-      updateStore(() -> storeTraces(traces, extractor));
+      updateStore(
+          () -> storeTraces(traces, extractor), () -> peerExamples.announceIds(announcedIds));
     }
   }
 
@@ -333,13 +379,20 @@ public final class ExampleService implements ExampleHolder {
   }
 
   private void updateStore(PeriodicTask.Action update) {
+    updateStore(update, () -> {});
+  }
+
+  private void updateStore(PeriodicTask.Action update, Runnable onSuccess) {
     queuedUpdateCount++;
     worker.submitTask(
         () -> {
           update.run();
           return true;
         },
-        done -> queuedUpdateCount--,
+        done -> {
+ queuedUpdateCount--;
+ onSuccess.run();
+},
         failure -> {
           queuedUpdateCount--;
           LOGGER.warn("Cannot update the example traces: {}", failure.toString());

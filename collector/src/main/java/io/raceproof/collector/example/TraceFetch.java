@@ -11,11 +11,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Fetches some traces and the deliveries that they caused. Confined to the collector's thread. */
 final class TraceFetch {
   private static final int MAX_ROUND_COUNT = 7;
-  static final int MAX_MESSAGES_PER_TRACE = 8;
+  private static final int MAX_MESSAGES_PER_TRACE = 8;
   private static final long CLOCK_MARGIN_MICROS = 2_000_000;
 
   private final ExampleService.EventLookup lookup;
@@ -46,6 +47,16 @@ final class TraceFetch {
     new TraceFetch(lookup, List.copyOf(startMicrosByTrace.keySet()), onResult).startRound(keys);
   }
 
+  /** Returns the publishes of {@code trace} whose deliveries are fetched. */
+  static Stream<Event> streamPublishes(Trace trace) {
+    return trace.events().stream().filter(ExampleExtractor::isPublish).limit(MAX_MESSAGES_PER_TRACE);
+  }
+
+  static LookupKey createMessageKey(Event publish) {
+    return createKey(
+        LookupKey.Kind.MESSAGE, publish.messages().get(0).messageId(), publish.position().startMicros());
+  }
+
   private void startRound(List<LookupKey> keys) {
     keys.removeIf(key -> !requestedIds.add(key.id()));
     if (keys.isEmpty() || roundCount++ == MAX_ROUND_COUNT) {
@@ -67,16 +78,7 @@ final class TraceFetch {
       for (Trace trace : extractor.listCausedTraces(traceId)) {
         long startMicros = trace.events().get(0).position().traceStartMicros();
         keys.add(createKey(LookupKey.Kind.TRACE, trace.traceId(), startMicros));
-        trace.events().stream()
-            .filter(ExampleExtractor::isPublish)
-            .limit(MAX_MESSAGES_PER_TRACE)
-            .forEach(
-                publish ->
-                    keys.add(
-                        createKey(
-                            LookupKey.Kind.MESSAGE,
-                            publish.messages().get(0).messageId(),
-                            publish.position().startMicros())));
+        streamPublishes(trace).map(TraceFetch::createMessageKey).forEach(keys::add);
       }
     }
     return keys;

@@ -88,7 +88,8 @@ public final class SocketPeerNetwork implements PeerNetwork {
     return message instanceof PeerMessage.ShuffleRequest
         || message instanceof PeerMessage.ShuffleReply
         || message instanceof PeerMessage.CoverageRequest
-        || message instanceof PeerMessage.CoverageReply;
+        || message instanceof PeerMessage.CoverageReply
+        || message instanceof PeerMessage.ExamplesStored;
   }
 
   private static boolean canDeferFlush(PeerMessage message) {

@@ -5,6 +5,7 @@ import io.raceproof.analysis.window.WindowView;
 import io.raceproof.collector.CollectorSettings;
 import io.raceproof.collector.candidate.CandidateHost;
 import io.raceproof.collector.example.ExampleService;
+import io.raceproof.collector.example.PeerExamples;
 import io.raceproof.collector.ingest.Admission;
 import io.raceproof.collector.ingest.FlowController;
 import io.raceproof.collector.ingest.Ingestor;
@@ -83,6 +84,7 @@ public final class CollectorNode {
   private final WindowCounter windowCounter;
   private final LookupClient lookupClient;
   private final LookupServer lookupServer;
+  private final PeerExamples peerExamples;
   private final CandidateHost candidates;
   private final ControllerLink controller;
   private final MissingBatchTracker missingBatches;
@@ -119,6 +121,10 @@ public final class CollectorNode {
     windows = new WindowMonitor(peers, viewWorker);
     windowCounter = new WindowCounter(peers, viewWorker, scheduler.getWallMicros());
     lookupClient = new LookupClient(peers, scheduler);
+    peerExamples =
+        new PeerExamples(
+            member -> peers.isActive(member.incarnation()),
+            ids -> peers.announceExamples(new PeerMessage.ExamplesStored(ids)));
     lateAccesses = new LateAccesses(settings);
     coverageGaps = new CoverageGaps(scheduler);
     unrecordedWriters = new UnrecordedWriterReporter(peers, windows, lookupClient, coverageGaps);
@@ -177,7 +183,8 @@ public final class CollectorNode {
                     keys,
                     found -> onResult.accept(found.events()),
                     () -> onResult.accept(List.of())),
-            shards::findLatestReads);
+            shards::findLatestReads,
+ peerExamples);
     log.setAppendListener(examples::observeBatch);
     return examples;
   }
@@ -247,6 +254,8 @@ public final class CollectorNode {
       probation.handleProbe(sender, probe);
     } else if (message instanceof PeerMessage.LoadProbeReply reply) {
       probation.handleReply(sender, reply);
+    } else if (message instanceof PeerMessage.ExamplesStored stored) {
+      peerExamples.addAnnouncement(sender, stored.ids(), scheduler.getMonotonicMicros());
     } else if (message instanceof PeerMessage.MapUpdate update) {
       installMap(update.map());
     } else if (message instanceof PeerMessage.Fenced fenced) {
@@ -399,7 +408,7 @@ public final class CollectorNode {
               repairing,
               load,
               scheduler.createReading(member.incarnation()),
-              /* readsParsedAccesses= */ true,
+              PeerMessage.PROTOCOL_VERSION,
               absences));
     }
   }

@@ -41,7 +41,8 @@ public final class PeerCodec {
           PeerMessage.StandbyRequest.class,
           PeerMessage.StandbyOffer.class,
           PeerMessage.LoadProbe.class,
-          PeerMessage.LoadProbeReply.class);
+          PeerMessage.LoadProbeReply.class,
+ PeerMessage.ExamplesStored.class);
 
   private PeerCodec() {}
 
@@ -213,7 +214,8 @@ public final class PeerCodec {
       writer.writeVarLong(traffic.storedBytesPerSecond());
       writer.writeVarLong(load.schedule().version());
       FrameCodec.writeSampling(writer, sampling);
-      writer.writeBoolean(progress.readsParsedAccesses());
+      // Version 1 reads this byte as a boolean.
+      writer.writeByte(progress.protocolVersion());
       writer.writeVarLong(traffic.analyzedMicros());
       writer.writeLong(progress.absences().knownFromMicros());
       writer.writeLong(progress.absences().heldThroughMicros());
@@ -251,7 +253,7 @@ public final class PeerCodec {
       schedule =
           new PeerMessage.SamplingSchedule(reader.readVarLong(), FrameCodec.readSampling(reader));
     }
-    boolean readsParsedAccesses = reader.remaining() > 0 && reader.readBoolean();
+    int protocolVersion = reader.remaining() > 0 ? reader.readByte() : 0;
     if (traffic != null && reader.remaining() > 0) {
       traffic = traffic.withAnalyzedMicros(reader.readVarLong());
     }
@@ -267,7 +269,7 @@ public final class PeerCodec {
         repairing,
         new PeerMessage.Load(connectionCount, writeDelayMicros, overloaded, traffic, schedule),
         clock,
-        readsParsedAccesses,
+        protocolVersion,
         reader.remaining() > 0
             ? new PeerMessage.Absences(reader.readLong(), reader.readLong())
             : PeerMessage.Absences.UNKNOWN);

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A message between collectors. Handling any of them twice is harmless. */
 public sealed interface PeerMessage {
+  /** Version 1 reads parsed accesses, and version 2 {@link ExamplesStored}. */
+  int PROTOCOL_VERSION = 2;
+
   /** A message that only a collector with the same map epoch accepts. */
   sealed interface Fenced extends PeerMessage {
     long epoch();
@@ -49,6 +52,9 @@ public sealed interface PeerMessage {
       long sentMicros, long maxDelayMicros, long writtenBytesPerTick, Bytes payload)
       implements PeerMessage {}
 
+  /** Announces that the sender has stored an example of the sites with these ids. */
+  record ExamplesStored(List<Long> ids) implements PeerMessage {}
+
   /** Passes on a map, so that collectors converge on one epoch without the controller. */
   record MapUpdate(ClusterMap map) implements PeerMessage {}
 
@@ -77,7 +83,7 @@ public sealed interface PeerMessage {
    * @param formerWatermarkMicros an upper bound on all watermarks of earlier epochs
    * @param echoMicros the newest {@link ClockReading#sentMicros} that came from the receiver
    * @param repairing whether the sender owns a batch that has lost its second copy
-   * @param readsParsedAccesses false from a collector of an earlier release
+   * @param protocolVersion the sender's {@link #PROTOCOL_VERSION}, or 0 if it predates those
    */
   record Progress(
       long epoch,
@@ -91,7 +97,7 @@ public sealed interface PeerMessage {
       boolean repairing,
       Load load,
       ClockReading clock,
-      boolean readsParsedAccesses,
+      int protocolVersion,
       Absences absences)
       implements Fenced {}
 

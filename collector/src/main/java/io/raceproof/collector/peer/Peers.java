@@ -115,7 +115,16 @@ public final class Peers {
   /** False for a collector of an earlier release, and until it has reported in this epoch. */
   public boolean readsParsedAccesses(Member member) {
     Report report = reports.get(member.incarnation());
-    return report != null && report.progress.readsParsedAccesses();
+    return report != null && report.progress.protocolVersion() >= 1;
+  }
+
+  /** Sends {@code message} to the other collectors if all read it, because any may relay it. */
+  public void announceExamples(PeerMessage.ExamplesStored message) {
+    if (getMinimum(PeerMessage.Progress::protocolVersion) >= 2) {
+      map.collectors().stream()
+          .filter(member -> member.incarnation() != self.incarnation())
+          .forEach(member -> network.sendMessage(member, message));
+    }
   }
 
   /** Returns the minimum of {@code field} over all collectors, or 0 until all have reported. */

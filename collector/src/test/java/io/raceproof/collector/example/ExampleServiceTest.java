@@ -46,6 +46,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
@@ -67,6 +68,11 @@ class ExampleServiceTest {
   @TempDir Path directory;
   private final List<Event> retainedEvents = new ArrayList<>();
   private final List<AccessRecord> latestReads = new ArrayList<>();
+  private final List<LookupKey> requestedKeys = new ArrayList<>();
+  private final List<Long> announcedIds = new ArrayList<>();
+  private final Set<String> departedIds = new HashSet<>();
+  private final PeerExamples peerExamples =
+      new PeerExamples(member -> !departedIds.contains(member.id()), announcedIds::addAll);
   private ManualScheduler scheduler;
   private ExampleService service;
   private long lastTraceId;
@@ -82,6 +88,7 @@ class ExampleServiceTest {
             scheduler,
             (keys, onResult) -> {
               lookupCount++;
+              requestedKeys.addAll(keys);
               Set<Long> ids = keys.stream().map(LookupKey::id).collect(Collectors.toSet());
               onResult.accept(
                   retainedEvents.stream()
@@ -92,7 +99,8 @@ class ExampleServiceTest {
                                       .anyMatch(link -> ids.contains(link.messageId())))
                       .toList());
             },
-            (keyHashes, onResult) -> onResult.accept(latestReads));
+            (keyHashes, onResult) -> onResult.accept(latestReads),
+ peerExamples);
   }
 
   @Test
@@ -120,6 +128,69 @@ class ExampleServiceTest {
     }
 
     assertThat(lookupCount).isEqualTo(1);
+  }
+
+  @Test
+  void siteThatTwoPeersHoldIsFetchedOnlyAfterOneLeaves() throws IOException {
+    startRequest("/balance").read("balance:1").store();
+    restartWithHolders("a", "b");
+
+    startRequest("/balance").read("balance:2").store();
+    assertThat(lookupCount).isZero();
+
+    departedIds.add("b");
+    scheduler.advanceTime(Duration.ofMinutes(3));
+    Trace recaptured = startRequest("/balance").read("balance:3").store();
+    assertThat(findTraces("balance:9")).containsExactly(recaptured);
+  }
+
+  @Test
+  void holdersInOneZoneCountAsOne() throws IOException {
+    startRequest("/balance").read("balance:1").store();
+    restartWithHolders("east/a", "east/b");
+
+    Trace own = startRequest("/balance").read("balance:2").store();
+
+    assertThat(findTraces("balance:9")).containsExactly(own);
+  }
+
+  @Test
+  void readOfAValueIsFetchedIfPeersHoldOnlyMisses() throws IOException {
+    startRequest("/balance").miss("balance:1").store();
+    restartWithHolders("a", "b");
+
+    startRequest("/balance").miss("balance:2").store();
+    assertThat(lookupCount).isZero();
+    Trace hit = startRequest("/balance").read("balance:3").store();
+
+    assertThat(findTraces("balance:9")).containsExactly(hit);
+  }
+
+  @Test
+  void examplesOfPeersAreRefreshedHourly() throws IOException {
+    startRequest("/balance").read("balance:1").store();
+    restartWithHolders("a", "b");
+    scheduler.advanceTime(Duration.ofMinutes(61));
+
+    Trace fresh = startRequest("/balance").read("balance:2").store();
+
+    assertThat(findTraces("balance:9")).containsExactly(fresh);
+  }
+
+  @Test
+  void jobIsNotAnnounced() {
+    startJob().read("due:1").store();
+
+    assertThat(announcedIds).isEmpty();
+  }
+
+  @Test
+  void pushWithoutAConsumerFetchesItsTraceOnce() {
+    startRequest("/order").read("cart:1").publish("audit", 77).store();
+    scheduler.advanceTime(Duration.ofMinutes(2));
+
+    assertThat(requestedKeys).filteredOn(key -> key.kind() == LookupKey.Kind.TRACE).hasSize(1);
+    assertThat(requestedKeys).filteredOn(key -> key.kind() == LookupKey.Kind.MESSAGE).hasSize(6);
   }
 
   @Test
@@ -336,6 +407,15 @@ class ExampleServiceTest {
     assertThat(requestCount).hasValue(3);
   }
 
+  /** Starts a new service, to which peers in {@code domains} announce the old one's examples. */
+  private void restartWithHolders(String... domains) throws IOException {
+    startService();
+    lookupCount = 0;
+    for (Member member : createMembers(domains)) {
+      peerExamples.addAnnouncement(member, announcedIds, 0);
+    }
+  }
+
   private static List<Member> createMembers(String... ids) {
     return Stream.of(ids)
         .map(id -> new Member(id, id.charAt(0), Set.of(Role.COLLECTOR), id, id, id))
@@ -348,7 +428,8 @@ class ExampleServiceTest {
         scheduler,
         scheduler,
         (keys, onResult) -> {},
-        (keyHashes, onResult) -> onResult.accept(List.of()));
+        (keyHashes, onResult) -> onResult.accept(List.of()),
+ new PeerExamples(member -> true, ids -> {}));
   }
 
   private List<Trace> findTraces(String key) throws IOException {

@@ -151,7 +151,7 @@ class ShardHostTest implements Scheduler, Worker {
             false,
             new PeerMessage.Load(0, 0, false, null, PeerMessage.SamplingSchedule.NONE),
             new PeerMessage.ClockReading(0, 0, 0, 0),
-            true,
+            PeerMessage.PROTOCOL_VERSION,
             PeerMessage.Absences.UNKNOWN));
     host.advanceWatermark(
         new UnrecordedWriterReporter(
