@@ -58,7 +58,7 @@ final class AccessLog {
   private static final int FIXED_LINK_COUNT = 4;
   private static final int VARIANT_OFFSET = 4;
   private static final int EXTENSION_COLUMN_COUNT = 5;
-  private static final int EXTENSION_NUMBER_SHIFT = 16;
+  private static final int EXTENSION_NUMBER_SHIFT = 20;
   private static final int MIN_EXTENSION_GROWTH = 32;
   private static final int[] NO_EXTENSIONS = {};
   private static final long[] NO_WORDS = {};
@@ -201,11 +201,11 @@ final class AccessLog {
   Label.Order compareLabels(long index, long otherIndex) {
     PackedAccesses accesses = getAccesses(index);
     PackedAccesses otherAccesses = getAccesses(otherIndex);
-    Label.Order order = accesses.compareInTask(getSlot(index), otherAccesses, getSlot(otherIndex));
-    return order != null ? order : compareAcrossTasks(index, otherIndex);
+    Label.Order order = accesses.compareLabels(getSlot(index), otherAccesses, getSlot(otherIndex));
+    return order != null ? order : compareDecodedLabels(index, otherIndex);
   }
 
-  private Label.Order compareAcrossTasks(long index, long otherIndex) {
+  private Label.Order compareDecodedLabels(long index, long otherIndex) {
     Label label = getAccesses(index).getLabel(getSlot(index));
     Label other = getAccesses(otherIndex).getLabel(getSlot(otherIndex));
     Label.Order order = label.compareCausally(other);
@@ -261,6 +261,27 @@ final class AccessLog {
     if (present || (previousIndex != NONE && hasFlag(previousIndex, flag))) {
       setFlag(index, flag);
     }
+  }
+
+  /** Sets the flags that say what kinds of access the key has had, through this linked entry. */
+  void updateKeyFlags(long index, long previousIndex) {
+    long state = getWord(index, DATA_AND_STATE);
+    int flags = getKeyFlags(state);
+    if (previousIndex != NONE) {
+      flags |= getKeyFlags(getWord(previousIndex, DATA_AND_STATE));
+    }
+    if (hasLink(index, Link.PREVIOUS_IN_TRACE)) {
+      flags |= Flag.KEY_NONCOMMUTATIVE.mask();
+    }
+    setWord(index, DATA_AND_STATE, state | flags);
+  }
+
+  /** Returns the key's flags that an entry with {@code state} has or causes. */
+  private static int getKeyFlags(long state) {
+    return ((int) state
+            & (Flag.KEY_WRITTEN.mask() | Flag.KEY_READ.mask() | Flag.KEY_NONCOMMUTATIVE.mask()))
+        | ((state & Flag.WRITE.mask()) != 0 ? Flag.KEY_WRITTEN : Flag.KEY_READ).mask()
+        | ((state & Flag.INCREMENT.mask()) != 0 ? 0 : Flag.KEY_NONCOMMUTATIVE.mask());
   }
 
   void copyEntry(long index, ReorderBuffer target) {

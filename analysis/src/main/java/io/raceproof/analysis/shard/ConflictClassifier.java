@@ -26,12 +26,13 @@ final class ConflictClassifier {
   record ConflictClass(Signature signature, long classId, @Nullable PruningLimit limit) {}
 
   private final SiteProfiles profiles;
-  private final FleetWideKeys fleetWideKeys = new FleetWideKeys();
+  private final FleetWideKeys fleetWideKeys;
   private final PairSampler codePairs = new PairSampler(FIRST_CODE_PAIR_COUNT);
   private final PairSampler callerPairs = new PairSampler(FIRST_CALLER_PAIR_COUNT);
   private final SharedCode sharedCode;
 
-  ConflictClassifier(SiteProfiles profiles) {
+  ConflictClassifier(SiteProfiles profiles, FleetWideKeys fleetWideKeys) {
+    this.fleetWideKeys = fleetWideKeys;
     this.profiles = profiles;
     this.sharedCode = new SharedCode(profiles);
   }

@@ -37,6 +37,7 @@ final class ConflictFinder {
   private final ParticipantCursor partners;
   private final long horizonMicros;
   private final boolean orderedPass;
+  private final FleetWideKeys fleetWideKeys;
   private final Listener listener;
   private final BiConsumer<Conflict, PruningLimit> limitConsumer;
 
@@ -61,6 +62,7 @@ final class ConflictFinder {
       AccessLog log,
       long horizonMicros,
       boolean orderedPass,
+      FleetWideKeys fleetWideKeys,
       Listener listener,
       BiConsumer<Conflict, PruningLimit> limitConsumer) {
     this.log = log;
@@ -71,6 +73,7 @@ final class ConflictFinder {
     this.partners = new ParticipantCursor(log);
     this.horizonMicros = horizonMicros;
     this.orderedPass = orderedPass;
+    this.fleetWideKeys = fleetWideKeys;
     this.listener = listener;
     this.limitConsumer = limitConsumer;
   }
@@ -97,7 +100,7 @@ final class ConflictFinder {
               Conflict.Relation.SAME_TRACE),
           PruningLimit.NEIGHBOR_COUNT);
     }
-    if (cursor.getConcurrentCount() > 0 || filter.mayHavePartner(index)) {
+    if (hasPartnerInTrace(cursor) || filter.mayHavePartner(index)) {
       pairAccess(cursor);
     }
   }
@@ -172,8 +175,7 @@ final class ConflictFinder {
     recentParticipants[(int) (current.index() % PARTICIPANT_CACHE_SIZE)] = current;
     for (int offset = 0; offset < cursor.getConcurrentCount(); offset++) {
       long index = cursor.getConcurrentIndex(offset);
-      if ((current.isWrite() || log.isWrite(index))
-          && AccessRecord.fieldsOverlap(access.fieldHash(), log.getFieldHash(index))) {
+      if (mayConflict(current.index(), index)) {
         reportConflict(current, index, Conflict.Relation.SAME_TRACE);
       }
     }
@@ -182,6 +184,21 @@ final class ConflictFinder {
     if (access.fieldHash() != 0) {
       scanLists(current, AccessLog.Link.OLDER_ON_FIELD);
     }
+  }
+
+  /** Parallel branches often only read a key, such as a session. */
+  private boolean hasPartnerInTrace(ParticipantCursor cursor) {
+    for (int offset = 0; offset < cursor.getConcurrentCount(); offset++) {
+      if (mayConflict(cursor.getIndex(), cursor.getConcurrentIndex(offset))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean mayConflict(long index, long otherIndex) {
+    return (log.isWrite(index) || log.isWrite(otherIndex))
+        && AccessRecord.fieldsOverlap(log.getFieldHash(index), log.getFieldHash(otherIndex));
   }
 
   private void insertEntriesThrough(long lastIndex) {
@@ -224,6 +241,10 @@ final class ConflictFinder {
     boolean wholeKeyOnly =
         link.equals(AccessLog.Link.OLDER_ON_KEY) && current.access().fieldHash() != 0;
     boolean rare = log.getOperation(current.index()).isRarelyPaired();
+    // Without a read, all conflicts of such a key have one class, so the latest stands for them.
+    boolean singleClass =
+        !log.hasFlag(current.index(), Flag.KEY_READ)
+            && fleetWideKeys.isFleetWide(current.access().keyHash());
     boolean omissionReported = false;
     pairBudget.startScan();
     variants.startScan(/* passesFrequentSites= */ rare && pairBudget.canPassFrequentSites());
@@ -259,7 +280,11 @@ final class ConflictFinder {
       newerIndex = index;
       if (retention == Retention.PAIR && !(wholeKeyOnly && log.getFieldHash(index) != 0)) {
         Conflict.Relation relation = findRelation(current.index(), index);
-        if (relation != Conflict.Relation.SEQUENTIAL || consecutive) {
+        if (singleClass && relation != Conflict.Relation.SEQUENTIAL) {
+          if (reportConflict(current, index, relation)) {
+            return;
+          }
+        } else if (relation != Conflict.Relation.SEQUENTIAL || consecutive) {
           omissionReported |= sampleConflict(current, index, relation, omissionReported);
         }
       }
@@ -337,11 +362,13 @@ final class ConflictFinder {
     }
   }
 
-  private void reportConflict(Participant current, long otherIndex, Conflict.Relation relation) {
+  /** Returns whether the accesses conflict. */
+  private boolean reportConflict(Participant current, long otherIndex, Conflict.Relation relation) {
     Conflict conflict = findConflict(current, otherIndex, relation);
     if (conflict != null) {
       listener.onConflict(conflict);
     }
+    return conflict != null;
   }
 
   /** Returns null if the accesses commute, or if one is a read that a write represents. */

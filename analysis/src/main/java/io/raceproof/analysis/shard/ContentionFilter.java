@@ -8,7 +8,7 @@ import io.raceproof.protocol.event.AccessType;
  */
 final class ContentionFilter {
   private static final int MAX_WALK_COUNT = 16;
-  private static final int PATTERN_SLOT_COUNT = 4096;
+  private static final int PATTERN_SLOT_COUNT = 1 << 14;
 
   private final AccessLog log;
   private final long horizonMicros;

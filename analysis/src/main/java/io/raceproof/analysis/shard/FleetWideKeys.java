@@ -36,6 +36,12 @@ final class FleetWideKeys {
     return siteIds.size() > MAX_SITE_COUNT;
   }
 
+  /** Whether all conflicts between unchecked writes to the key share one class. */
+  boolean isFleetWide(long keyHash) {
+    Set<Long> siteIds = sitesByKey.get(keyHash);
+    return siteIds != null && siteIds.size() > MAX_SITE_COUNT;
+  }
+
   private static boolean isUncheckedWrite(Participant participant) {
     return participant.isWrite() && !participant.earlierTypes().contains(AccessType.READ);
   }

@@ -5,6 +5,7 @@ import io.raceproof.protocol.batch.AccessView;
 import io.raceproof.protocol.clock.Label;
 import io.raceproof.protocol.codec.ByteReader;
 import io.raceproof.protocol.codec.Varints;
+import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Position;
 import io.raceproof.protocol.event.ValueSummary;
 import java.util.Arrays;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *      1  trace id
  *      2  key hash
  *      3  time since the trace's start, saturated at 35 minutes (int32); operation id (int32)
- *      4  offset of the data (int32); extension number (int16), flags (int16)
+ *      4  offset of the data (int32); extension number (12 bits), flags (20 bits)
  *      5  links of the {@link AccessLog}
  *      6  links of the {@link AccessLog}
  *
@@ -61,35 +62,43 @@ final class PackedAccesses {
     /** The value before is absent. */
     static final Flag FOUND_ABSENT = new Flag(1 << 5);
 
+    static final Flag INCREMENT = new Flag(1 << 6);
+
     /** It arrived too late for the analysis of the previous access to its key. */
-    static final Flag OUT_OF_ORDER = new Flag(1 << 6);
+    static final Flag OUT_OF_ORDER = new Flag(1 << 7);
 
     /** The first pass found a conflict when it paired this access. */
-    static final Flag COUNTED = new Flag(1 << 7);
+    static final Flag COUNTED = new Flag(1 << 8);
 
     /** The ordered pass needs it only as a partner of later accesses. */
-    static final Flag PARTNER_ONLY = new Flag(1 << 8);
+    static final Flag PARTNER_ONLY = new Flag(1 << 9);
 
     /** Its trace has had concurrent accesses to the key. */
-    static final Flag TRACE_FORKED = new Flag(1 << 9);
+    static final Flag TRACE_FORKED = new Flag(1 << 10);
 
     /** Its trace has written the key. */
-    static final Flag TRACE_WROTE = new Flag(1 << 10);
+    static final Flag TRACE_WROTE = new Flag(1 << 11);
 
-    // A copy starts without the remaining flags. Each of the next two implies its key's newer ones.
+    // A copy starts without the remaining flags. Each of the next four implies its key's newer ones.
     /** This access is out of order, or follows one on a key of the {@link DisorderedKeys}. */
-    static final Flag KEY_DISORDERED = new Flag(1 << 11);
+    static final Flag KEY_DISORDERED = new Flag(1 << 12);
 
     /** This or an earlier access to its key is a write. A key's first entry may lack it. */
-    static final Flag KEY_WRITTEN = new Flag(1 << 12);
+    static final Flag KEY_WRITTEN = new Flag(1 << 13);
+
+    /** The same for an access that writes nothing. */
+    static final Flag KEY_READ = new Flag(1 << 14);
+
+    /** The same for any access but an increment that is its trace's first access to the key. */
+    static final Flag KEY_NONCOMMUTATIVE = new Flag(1 << 15);
 
     // Work that is done only for contended keys. Each implies its key's older ones.
-    static final Flag INDEXED_BY_TRACE = new Flag(1 << 13);
+    static final Flag INDEXED_BY_TRACE = new Flag(1 << 16);
 
-    static final Flag IN_PRUNED_LISTS = new Flag(1 << 14);
+    static final Flag IN_PRUNED_LISTS = new Flag(1 << 17);
 
     /** The ordered pass has a copy. */
-    static final Flag COPIED = new Flag(1 << 15);
+    static final Flag COPIED = new Flag(1 << 18);
   }
 
   private static final int COPIED_FLAGS_MASK = Flag.KEY_DISORDERED.mask - 1;
@@ -125,6 +134,7 @@ final class PackedAccesses {
         !access.hasPreImage() && access.getObservedKind() == ValueSummary.Kind.ABSENT;
     int flags =
         (operation.type.isWrite() ? Flag.WRITE.mask : 0)
+            | (operation.type == AccessType.INCREMENT ? Flag.INCREMENT.mask : 0)
             | (fieldHash != 0 ? Flag.HAS_FIELD.mask : 0)
             | (access.hasPreImage() ? Flag.PRE_IMAGE.mask : 0)
             | (access.isUnchanged() ? Flag.UNCHANGED.mask : 0)
@@ -251,13 +261,16 @@ final class PackedAccesses {
     return Label.isRootEntry(data, getLabelOffset(slot));
   }
 
-  /** See {@link Label#compareInTask}. */
-  Label.@Nullable Order compareInTask(int slot, PackedAccesses other, int otherSlot) {
-    Label.Order order =
-        Label.compareInTask(
-            data, getLabelOffset(slot), other.data, other.getLabelOffset(otherSlot));
+  /** Returns the causal order of two accesses of one trace, or null if it needs decoded labels. */
+  Label.@Nullable Order compareLabels(int slot, PackedAccesses other, int otherSlot) {
+    int offset = getLabelOffset(slot);
+    int otherOffset = other.getLabelOffset(otherSlot);
+    Label.Order order = Label.compareInTask(data, offset, other.data, otherOffset);
+    if (order == null) {
+      return Label.compareEncoded(data, offset, other.data, otherOffset);
+    }
     // A task runs in one process, so two emitters show two requests with one copied context.
-    return order != null && getEmitterDigest(slot) != other.getEmitterDigest(otherSlot)
+    return getEmitterDigest(slot) != other.getEmitterDigest(otherSlot)
         ? Label.Order.CONCURRENT
         : order;
   }

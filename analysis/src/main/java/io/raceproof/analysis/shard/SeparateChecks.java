@@ -1,5 +1,6 @@
 package io.raceproof.analysis.shard;
 
+import io.raceproof.analysis.shard.PackedAccesses.Flag;
 import io.raceproof.protocol.batch.AccessRecord;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.witness.Anomaly;
@@ -44,7 +45,8 @@ final class SeparateChecks {
   void findConflict(ParticipantCursor cursor, WitnessSelector selector) {
     long index = cursor.getIndex();
     SiteOperation operation = log.getOperation(index);
-    if (operation.type == AccessType.READ
+    if (!log.hasFlag(index, Flag.KEY_READ)
+        || operation.type == AccessType.READ
         || log.getLink(index, AccessLog.Link.PREVIOUS_WRITE) == AccessLog.NONE
         || !(operation.trySample(log.getEndMicros(index), orderedPass) || crossesZero(index))) {
       return;

@@ -88,7 +88,8 @@ final class ShardPass {
     publisher =
         new WitnessPublisher(
             log, profiles, horizonMicros, published, disorderedKeys, listener, isOrderedPass());
-    selector = new WitnessSelector(profiles, publisher, listener);
+    FleetWideKeys fleetWideKeys = new FleetWideKeys();
+    selector = new WitnessSelector(profiles, fleetWideKeys, publisher, listener);
     boundaries =
         new BoundaryTracker(
             log,
@@ -101,6 +102,7 @@ final class ShardPass {
             log,
             horizonMicros,
             isOrderedPass(),
+            fleetWideKeys,
             this::classifyConflict,
             selector::addPrunedConflict);
     unexplainedValues = new UnexplainedValueFinder(log, linker, limits);
@@ -230,11 +232,7 @@ final class ShardPass {
       if (!isOrderedPass()) {
         updateDisorder(index, previousIndex);
       }
-      log.inheritFlag(
-          index,
-          previousIndex,
-          Flag.KEY_WRITTEN,
-          log.isWrite(index) || (previousIndex != NONE && log.isWrite(previousIndex)));
+      log.updateKeyFlags(index, previousIndex);
     }
     while (log.getSize() > MAX_LOG_SIZE
         || (log.getSize() > MIN_LOG_SIZE && getBytes() > memoryBytes)) {
@@ -351,10 +349,10 @@ final class ShardPass {
   /**
    * Copies a key's retained entries once it has a write and an access out of order, and then each
    * later one while it is among the {@link DisorderedKeys}. The order of reads alone decides
-   * nothing.
+   * nothing, and neither does that of single increments.
    */
   private void copyIfOutOfOrder(long index, ShardPass target) {
-    if (!log.hasFlag(index, Flag.KEY_DISORDERED) || !log.hasFlag(index, Flag.KEY_WRITTEN)) {
+    if (!log.hasFlag(index, Flag.KEY_DISORDERED) || !log.hasFlag(index, Flag.KEY_WRITTEN) || !log.hasFlag(index, Flag.KEY_NONCOMMUTATIVE)) {
       return;
     }
     long copiedIndex = log.getLink(index, Link.PREVIOUS_ON_KEY);

@@ -82,9 +82,14 @@ final class ValueExplainer {
     return baselineMicros < log.getEndMicros(index) - horizonMicros
             || hasExplainingWrite(index, baseline)
         ? EXPLAINED
-        : Math.min(
-            baselineMicros - getMaxStalenessMicros(baseline.index),
-            log.getStartMicros(index) - getMaxStalenessMicros(index));
+        : computeSettledMicros(index, baseline);
+  }
+
+  /** A write whose reply came before the result has taken effect before both entries. */
+  private long computeSettledMicros(long index, Baseline baseline) {
+    return Math.min(
+        log.getStartMicros(baseline.index) - getMaxStalenessMicros(baseline.index),
+        log.getStartMicros(index) - getMaxStalenessMicros(index));
   }
 
   /** Returns null if no baseline is known, or the entry may have found its value. */
@@ -144,9 +149,10 @@ final class ValueExplainer {
   /** A write that arrived late is anywhere after its time in the log, so all later ones count. */
   private boolean hasExplainingWrite(long index, Baseline baseline) {
     long fromMicros = log.getStartMicros(baseline.index) - MAX_WRITE_DELAY_MICROS;
+    long settledMicros = computeSettledMicros(index, baseline);
     long write = linker.findLatestWrite(log.getKeyHash(index));
     for (int count = 0; log.reachesTime(write, fromMicros); count++, stepCount++) {
-      if (count == MAX_WRITE_STEP_COUNT || (write != index && mayExplain(write, index, baseline))) {
+      if (count == MAX_WRITE_STEP_COUNT || (write != index && (log.isIndeterminate(write) || !log.endsBefore(write, settledMicros)) && mayExplain(write, index, baseline))) {
         return true;
       }
       write = log.getLink(write, Link.PREVIOUS_WRITE);

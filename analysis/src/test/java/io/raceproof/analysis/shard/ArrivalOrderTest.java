@@ -25,6 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Accesses reach the shard behind its watermark. */
@@ -129,6 +130,41 @@ class ArrivalOrderTest {
                 witness.anomaly() == Anomaly.OVERWRITTEN_READ
                     && witness.second().traceId() == writeBack.traceId);
     assertThat(history.shard.takePairedAccessCount()).isGreaterThan(7600L + 5000);
+  }
+
+  @Test
+  void counterStaysOutOfTheOrderedPass() {
+    addSingleIncrements();
+
+    history.runShardWithDelays(access -> access.position().traceId() % 10 == 0 ? 5000 : 0);
+
+    assertThat(history.shard.takePairedAccessCount()).isEqualTo(600);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"READ", "INCREMENT"})
+  void lateCheckBringsACounterIntoTheOrderedPass(AccessType checkType) {
+    addSingleIncrements();
+    Request checker = history.startRequest(KEY, 30_010);
+    checker.addAccess(99, checkType, 30_020, ValueSummary.ofNumber(5), ValueSummary.ofNumber(5));
+    checker.addIncrement(30_150, 6, 5);
+
+    history.runShardWithDelays(
+        access -> access.site().siteId() == 99 || access.position().traceId() % 10 == 0 ? 5000 : 0);
+
+    assertThat(history.witnesses)
+        .anyMatch(
+            witness ->
+                witness.anomaly() == Anomaly.SHARED_CHECK
+                    && witness.second().traceId() == checker.traceId);
+    assertThat(history.shard.takePairedAccessCount()).isGreaterThan(600 + 300);
+  }
+
+  /** Adds 600 accesses in 60 s. */
+  private void addSingleIncrements() {
+    for (long millis = 0; millis < 60_000; millis += 100) {
+      history.startRequest(KEY, millis).addIncrement(millis + 10, 5, 6);
+    }
   }
 
   /** Adds 7,600 accesses in 190 s. */

@@ -11,6 +11,22 @@ import org.junit.jupiter.api.Test;
 
 class FleetWideKeysTest {
   @Test
+  void writeToAFleetWideKeyHasOneConflictUntilTheKeyIsRead() {
+    AccessHistory history = new AccessHistory(64 << 20);
+    for (long millis = 1; millis <= 1000; millis++) {
+      history
+          .startRequest(1, 0)
+          .addAccess(
+              millis % 40, AccessType.WRITE, millis, ValueSummary.UNKNOWN, ValueSummary.ofNumber(millis));
+    }
+
+    history.runShard();
+
+    // The writes before the key's eleventh site have 55 conflicts.
+    assertThat(history.occurrenceCount).isBetween(999L, 999L + 55);
+  }
+
+  @Test
   void blindWritersShareOneSignatureAndHideNoLostUpdate() {
     AccessHistory history = new AccessHistory(64 << 20);
     for (long site = 1; site <= 100; site++) {

@@ -9,6 +9,8 @@ import io.raceproof.protocol.codec.ByteReader;
 import io.raceproof.protocol.codec.ByteWriter;
 import io.raceproof.protocol.codec.Bytes;
 import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
@@ -60,6 +62,27 @@ class CausalOrderTest {
                 == (getTaskPath(first).equals(getTaskPath(second))
                     ? first.label().compareCausally(second.label())
                     : null));
+  }
+
+  @Property(tries = 60)
+  void encodedLabelsAreComparedAcrossTasksUnlessTheyAreUnusual(
+      @ForAll long seed, @ForAll boolean structured, @ForAll boolean truncated) {
+    assertAllPairs(
+        new RandomExecution(seed, structured, truncated ? Label.MAX_UNJOINED_COUNT + 2 : 0),
+        (first, second) -> {
+          Label.Order order = Label.compareEncoded(encodeLabel(first), 0, encodeLabel(second), 0);
+          return order == null
+              ? isUnusual(first.label()) || isUnusual(second.label())
+              : order == first.label().compareCausally(second.label());
+        });
+  }
+
+  /** Whether {@code label} is truncated, or has a step whose encoding is not one positive byte. */
+  private static boolean isUnusual(Label label) {
+    return label.unjoined().size() == Label.MAX_UNJOINED_COUNT
+        || Stream.concat(Stream.of(label.path()), label.unjoined().stream())
+            .flatMapToInt(path -> IntStream.range(0, path.depth()).map(path::getStep))
+            .anyMatch(step -> step >= Byte.MAX_VALUE);
   }
 
   private static StepPath getTaskPath(Step step) {

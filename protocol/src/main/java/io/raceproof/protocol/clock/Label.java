@@ -108,6 +108,81 @@ public record Label(StepPath path, List<StepPath> unjoined, boolean inexact) {
     return step < otherStep ? Order.BEFORE : Order.AFTER;
   }
 
+  /**
+   * As {@link #compareCausally} for two valid encoded labels, without allocating. Returns null
+   * unless both paths have only steps of one byte, which excludes detached branches and unwatched
+   * hops, and for a truncated label.
+   */
+  public static @Nullable Order compareEncoded(
+      byte[] first, int firstOffset, byte[] second, int secondOffset) {
+    if (!hasShortSteps(first, firstOffset) || !hasShortSteps(second, secondOffset)) {
+      return null;
+    }
+    int depth = first[firstOffset];
+    int otherDepth = second[secondOffset];
+    int sharedDepth = 0;
+    while (sharedDepth < Math.min(depth, otherDepth)
+        && first[firstOffset + 1 + sharedDepth] == second[secondOffset + 1 + sharedDepth]) {
+      sharedDepth++;
+    }
+    int comparison =
+        sharedDepth == Math.min(depth, otherDepth)
+            ? depth - otherDepth
+            : first[firstOffset + 1 + sharedDepth] - second[secondOffset + 1 + sharedDepth];
+    if (comparison == 0) {
+      return Order.SAME_STEP;
+    }
+    return comparison < 0
+        ? findEncodedOrder(first, firstOffset, second, secondOffset, sharedDepth, Order.BEFORE)
+        : findEncodedOrder(second, secondOffset, first, firstOffset, sharedDepth, Order.AFTER);
+  }
+
+  /** Whether the count at {@code offset} and its steps take one byte each, and none is detached. */
+  private static boolean hasShortSteps(byte[] array, int offset) {
+    int count = array[offset];
+    for (int index = 1; index <= count; index++) {
+      if (array[offset + index] <= 0) {
+        return false;
+      }
+    }
+    return count >= 0;
+  }
+
+  /** Returns {@code joinedOrder} unless the earlier step is in an unjoined branch of the later. */
+  private static @Nullable Order findEncodedOrder(
+      byte[] earlier,
+      int earlierOffset,
+      byte[] later,
+      int laterOffset,
+      int sharedDepth,
+      Order joinedOrder) {
+    int depth = earlier[earlierOffset];
+    if (sharedDepth >= depth - 1) {
+      return joinedOrder;
+    }
+    int offset = laterOffset + 1 + later[laterOffset];
+    if (later[offset] < 0) {
+      return null;
+    }
+    for (int count = later[offset++] >> 1; count > 0; count--) {
+      // A branch is a prefix of the later path, and a counted list of further steps.
+      int prefixDepth = Byte.toUnsignedInt(later[offset++]);
+      if (!hasShortSteps(later, offset)) {
+        return null;
+      }
+      int stepCount = later[offset++];
+      boolean inside = prefixDepth <= sharedDepth && prefixDepth + stepCount < depth;
+      for (int index = 0; inside && index < stepCount; index++) {
+        inside = later[offset + index] == earlier[earlierOffset + 1 + prefixDepth + index];
+      }
+      if (inside) {
+        return Order.CONCURRENT;
+      }
+      offset += stepCount;
+    }
+    return joinedOrder;
+  }
+
   private static int readCountAndFlag(ByteReader reader) {
     int countAndFlag = reader.readVarInt();
     if (countAndFlag >> 1 > MAX_UNJOINED_COUNT) {
