@@ -23,18 +23,30 @@ final class DefectList {
   private final Map<WindowDefect.Scope, Integer> lastIndexByScope =
       new EnumMap<>(WindowDefect.Scope.class);
 
+  /**
+   * The ids of each scope's last defect, while only this list has them. A merge adds to them in
+   * place, because a copy for each of a late emitter's keys would take quadratic time.
+   */
+  private final Map<WindowDefect.Scope, Set<Long>> unsharedIdsByScope =
+      new EnumMap<>(WindowDefect.Scope.class);
+
   DefectList() {}
 
   DefectList(DefectList source) {
-    defects.addAll(source.defects);
+    defects.addAll(source.getDefects());
     lastIndexByScope.putAll(source.lastIndexByScope);
   }
 
   void addDefect(WindowDefect defect) {
     Integer lastIndex = lastIndexByScope.get(defect.scope());
     if (lastIndex != null && isContinuation(defects.get(lastIndex), defect)) {
-      defects.set(lastIndex, mergeDefects(List.of(defects.get(lastIndex), defect)));
+      WindowDefect last = defects.get(lastIndex);
+      Set<Long> ids =
+          unsharedIdsByScope.computeIfAbsent(defect.scope(), unused -> new HashSet<>(last.ids()));
+      ids.addAll(defect.ids());
+      defects.set(lastIndex, mergeDefects(List.of(last, defect), ids));
     } else {
+      unsharedIdsByScope.remove(defect.scope());
       lastIndexByScope.put(defect.scope(), defects.size());
       defects.add(defect);
     }
@@ -47,6 +59,7 @@ final class DefectList {
   }
 
   List<WindowDefect> getDefects() {
+    unsharedIdsByScope.clear();
     return Collections.unmodifiableList(defects);
   }
 
@@ -92,15 +105,20 @@ final class DefectList {
 
   /** Merges defects of one cause and scope. */
   private static WindowDefect mergeDefects(List<WindowDefect> group) {
-    WindowDefect first = group.get(0);
     if (group.size() == 1) {
-      return first;
+      return group.get(0);
     }
-    MissingEvidence evidence = first.evidence();
     Set<Long> ids = new HashSet<>();
+    group.forEach(defect -> ids.addAll(defect.ids()));
+    return mergeDefects(group, ids);
+  }
+
+  /** {@code ids} is the union of the ids of {@code group}. */
+  private static WindowDefect mergeDefects(List<WindowDefect> group, Set<Long> ids) {
+    WindowDefect first = group.get(0);
+    MissingEvidence evidence = first.evidence();
     Set<Long> otherEmitterIds = new HashSet<>();
     for (WindowDefect defect : group) {
-      ids.addAll(defect.ids());
       MissingEvidence other = defect.evidence();
       if (other.emitterId() == evidence.emitterId()) {
         evidence =
