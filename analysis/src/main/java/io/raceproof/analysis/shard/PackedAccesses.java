@@ -79,7 +79,8 @@ final class PackedAccesses {
     /** Its trace has written the key. */
     static final Flag TRACE_WROTE = new Flag(1 << 11);
 
-    // A copy starts without the remaining flags. Each of the next four implies its key's newer ones.
+    // A copy starts without the remaining flags. Each of the next four implies its key's newer
+    // ones.
     /** This access is out of order, or follows one on a key of the {@link DisorderedKeys}. */
     static final Flag KEY_DISORDERED = new Flag(1 << 12);
 

@@ -352,7 +352,9 @@ final class ShardPass {
    * nothing, and neither does that of single increments.
    */
   private void copyIfOutOfOrder(long index, ShardPass target) {
-    if (!log.hasFlag(index, Flag.KEY_DISORDERED) || !log.hasFlag(index, Flag.KEY_WRITTEN) || !log.hasFlag(index, Flag.KEY_NONCOMMUTATIVE)) {
+    if (!log.hasFlag(index, Flag.KEY_DISORDERED)
+        || !log.hasFlag(index, Flag.KEY_WRITTEN)
+        || !log.hasFlag(index, Flag.KEY_NONCOMMUTATIVE)) {
       return;
     }
     long copiedIndex = log.getLink(index, Link.PREVIOUS_ON_KEY);

@@ -152,7 +152,10 @@ final class ValueExplainer {
     long settledMicros = computeSettledMicros(index, baseline);
     long write = linker.findLatestWrite(log.getKeyHash(index));
     for (int count = 0; log.reachesTime(write, fromMicros); count++, stepCount++) {
-      if (count == MAX_WRITE_STEP_COUNT || (write != index && (log.isIndeterminate(write) || !log.endsBefore(write, settledMicros)) && mayExplain(write, index, baseline))) {
+      if (count == MAX_WRITE_STEP_COUNT
+          || (write != index
+              && (log.isIndeterminate(write) || !log.endsBefore(write, settledMicros))
+              && mayExplain(write, index, baseline))) {
         return true;
       }
       write = log.getLink(write, Link.PREVIOUS_WRITE);

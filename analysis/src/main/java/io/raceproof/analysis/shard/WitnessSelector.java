@@ -64,7 +64,11 @@ final class WitnessSelector {
   private final Map<ClassKey, ClassState> classes = new LinkedHashMap<>();
   private final ClassQuotas quotas = new ClassQuotas();
 
-  WitnessSelector(SiteProfiles profiles, FleetWideKeys fleetWideKeys, WitnessPublisher publisher, WitnessListener listener) {
+  WitnessSelector(
+      SiteProfiles profiles,
+      FleetWideKeys fleetWideKeys,
+      WitnessPublisher publisher,
+      WitnessListener listener) {
     this.listener = listener;
     this.profiles = profiles;
     this.classifier = new ConflictClassifier(profiles, fleetWideKeys);

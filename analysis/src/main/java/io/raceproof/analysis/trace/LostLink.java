@@ -84,12 +84,14 @@ public record LostLink(Event call, Event root, boolean probable) {
 
   /** Whether {@code parent} runs the endpoint of {@code root} itself, or published its message. */
   private static boolean explainsRoot(Trace parent, Event root) {
+    List<Long> messageIds = listMessageIds(root);
     return parent.events().stream()
         .anyMatch(
             event ->
                 (event.site().service().equals(root.site().service())
                         && event.site().endpoint().equals(root.site().endpoint()))
-                    || !Collections.disjoint(listMessageIds(event), listMessageIds(root)));
+                    || (!messageIds.isEmpty()
+                        && !Collections.disjoint(listMessageIds(event), messageIds)));
   }
 
   private static List<Long> listMessageIds(Event event) {

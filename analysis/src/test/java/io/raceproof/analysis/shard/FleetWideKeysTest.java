@@ -17,7 +17,11 @@ class FleetWideKeysTest {
       history
           .startRequest(1, 0)
           .addAccess(
-              millis % 40, AccessType.WRITE, millis, ValueSummary.UNKNOWN, ValueSummary.ofNumber(millis));
+              millis % 40,
+              AccessType.WRITE,
+              millis,
+              ValueSummary.UNKNOWN,
+              ValueSummary.ofNumber(millis));
     }
 
     history.runShard();

@@ -50,6 +50,12 @@ final class CandidateAssembler {
   /** Up to this many jobs that wait for windows or events take no room from the others. */
   private static final int MAX_WAITING_COUNT = 2048;
 
+  /**
+   * Among more jobs, a sampled one is looked up only after the wait for deliveries. The budget
+   * holds the traces of few waiting jobs, and the others would fetch theirs in each round.
+   */
+  private static final int MAX_EAGER_JOB_COUNT = 16;
+
   /** Further jobs that would wait for a lagging consumer are incomplete, and offered again. */
   private static final int MAX_LAGGING_COUNT = MAX_WAITING_COUNT / 2;
 
@@ -235,8 +241,12 @@ final class CandidateAssembler {
   }
 
   /** Returns whether {@code job} is decidable. A long wait is checked less often. */
-  private static boolean checkWindows(Job job, WindowView view, long nowMicros) {
-    job.awaitsWindows = !job.assembly.isDecidable(view);
+  private boolean checkWindows(Job job, WindowView view, long nowMicros) {
+    job.awaitsWindows =
+        !job.assembly.isDecidable(view)
+            || (job.isSampled()
+                && jobs.size() > MAX_EAGER_JOB_COUNT
+                && job.assembly.mayAwaitDelivery(view));
     if (job.awaitsWindows) {
       job.nextCheckMicros =
           nowMicros + Math.min(SAMPLED_RETRY_MICROS, (nowMicros - job.acceptedMicros) / 20);

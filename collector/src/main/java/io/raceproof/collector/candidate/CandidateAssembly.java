@@ -108,6 +108,11 @@ final class CandidateAssembly {
     return !isRecent(offer.witness().endMicros(), view) && awaitsConsumer(view);
   }
 
+  /** Whether a message that was published around the witness may still get a delivery. */
+  boolean mayAwaitDelivery(WindowView view) {
+    return isRecent(offer.witness().endMicros() + Windows.LENGTH_MICROS, view);
+  }
+
   /** Returns an incomplete candidate, in place of a wait for a lagging consumer. */
   Candidate abandonWait() {
     return new Candidate(

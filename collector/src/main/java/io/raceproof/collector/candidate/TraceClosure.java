@@ -76,10 +76,17 @@ final class TraceClosure {
   }
 
   void addEvents(List<Event> events) {
-    events.forEach(
-        event ->
-            fetchedEvents.merge(
-                new EventKey(event.getId(), event.origin().emitterId()), event, Event::selectCopy));
+    boolean changed = false;
+    for (Event event : events) {
+      EventKey key = new EventKey(event.getId(), event.origin().emitterId());
+      Event known = fetchedEvents.get(key);
+      changed |= known == null || (known.isOutline() && !event.isOutline());
+      fetchedEvents.merge(key, event, Event::selectCopy);
+    }
+    // The rounds that wait for a delivery find only known events.
+    if (!changed) {
+      return;
+    }
     CopiedRequests.Separation separation =
         CopiedRequests.separateRequests(
             offeredWitness,
@@ -98,7 +105,7 @@ final class TraceClosure {
               .computeIfAbsent(event.position().traceId(), unused -> new HashMap<>())
               .putIfAbsent(event.getPath(), event)
           == null) {
-        byteCount += LookupResult.countBytes(List.of(event));
+        byteCount += LookupResult.countBytes(event);
         event
             .messages()
             .forEach(

@@ -34,6 +34,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -55,6 +56,7 @@ public final class ExampleService implements ExampleHolder {
   private static final long MAX_RECENT_TRACE_BYTES = 32 << 20;
   private static final long MAX_BATCH_BYTES = 1 << 20;
   private static final long FETCH_INTERVAL_MICROS = 250_000;
+  private static final long MAX_RANDOM_DELAY_MICROS = 30_000_000;
   private static final long SAME_KEY_TIMEOUT_MILLIS = 500;
 
   /** A trace that is still running, or whose message has no delivery yet, is fetched again. */
@@ -72,7 +74,11 @@ public final class ExampleService implements ExampleHolder {
   }
 
   /** With {@code awaitedMessages}, the trace is whole and only their deliveries are missing. */
-  private record Pending(SiteSampler.Sample sample, int attemptIndex, List<LookupKey> awaitedMessages, long dueMicros) {}
+  private record Pending(
+      SiteSampler.Sample sample,
+      int attemptIndex,
+      List<LookupKey> awaitedMessages,
+      long dueMicros) {}
 
   private final Scheduler scheduler;
   private final Worker worker;
@@ -101,7 +107,7 @@ public final class ExampleService implements ExampleHolder {
       Worker worker,
       EventLookup lookup,
       ReadLookup latestReads,
- PeerExamples peerExamples)
+      PeerExamples peerExamples)
       throws IOException {
     this.scheduler = scheduler;
     this.worker = worker;
@@ -245,8 +251,19 @@ public final class ExampleService implements ExampleHolder {
               attemptIndex,
               awaitedMessages,
               scheduler.getMonotonicMicros()
+                  + (attemptIndex == 0 ? drawDelayMicros() : 0)
                   + TimeUnit.MICROSECONDS.convert(FETCH_DELAYS.get(attemptIndex))));
     }
+  }
+
+  /**
+   * All collectors select a new site's first traces. A backlog is fetched in random order, so that
+   * the others skip what two have announced. It takes that long in any order.
+   */
+  private long drawDelayMicros() {
+    long backlogMicros = pending.size() / MAX_TRACES_PER_FETCH * FETCH_INTERVAL_MICROS;
+    return ThreadLocalRandom.current()
+        .nextLong(Math.min(MAX_RANDOM_DELAY_MICROS, backlogMicros) + 1);
   }
 
   private void fetchDueSamples() {
@@ -390,9 +407,9 @@ public final class ExampleService implements ExampleHolder {
           return true;
         },
         done -> {
- queuedUpdateCount--;
- onSuccess.run();
-},
+          queuedUpdateCount--;
+          onSuccess.run();
+        },
         failure -> {
           queuedUpdateCount--;
           LOGGER.warn("Cannot update the example traces: {}", failure.toString());

@@ -21,9 +21,9 @@ import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Selects the traces that show a site for the first time, or better than before, unless two
- * other collectors have it. A batch whose sites are all known costs one hash probe per entry of its
- * site table. Confined to the collector's thread.
+ * Selects the traces that show a site for the first time, or better than before, unless two other
+ * collectors have it. A batch whose sites are all known costs one hash probe per entry of its site
+ * table. Confined to the collector's thread.
  */
 final class SiteSampler {
   /** Ids that are words give a site a pattern per key. A SQL site has this many for each table. */
@@ -85,7 +85,9 @@ final class SiteSampler {
     this.peerExamples = peerExamples;
   }
 
-  /** Whether other traces have meanwhile shown all the sites for which {@code sample} was selected. */
+  /**
+   * Whether other traces have meanwhile shown all the sites for which {@code sample} was selected.
+   */
   boolean isRedundant(Sample sample, long nowMicros) {
     return sample.states.stream()
         .allMatch(state -> state.captured || isHeldByPeers(state, state.valueSeen, nowMicros));
@@ -159,7 +161,8 @@ final class SiteSampler {
         && patternCounts.get(state.siteId) == 1;
   }
 
-  private Collection<Sample> scanAccesses(BatchSections batch, @Nullable State[] siteStates, long nowMicros) {
+  private Collection<Sample> scanAccesses(
+      BatchSections batch, @Nullable State[] siteStates, long nowMicros) {
     Map<Long, Sample> samples = new LinkedHashMap<>();
     for (AccessCursor cursor = new AccessCursor(batch); cursor.moveToNext(); ) {
       AccessView access = cursor.getAccess();

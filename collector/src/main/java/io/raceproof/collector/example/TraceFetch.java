@@ -49,12 +49,16 @@ final class TraceFetch {
 
   /** Returns the publishes of {@code trace} whose deliveries are fetched. */
   static Stream<Event> streamPublishes(Trace trace) {
-    return trace.events().stream().filter(ExampleExtractor::isPublish).limit(MAX_MESSAGES_PER_TRACE);
+    return trace.events().stream()
+        .filter(ExampleExtractor::isPublish)
+        .limit(MAX_MESSAGES_PER_TRACE);
   }
 
   static LookupKey createMessageKey(Event publish) {
     return createKey(
-        LookupKey.Kind.MESSAGE, publish.messages().get(0).messageId(), publish.position().startMicros());
+        LookupKey.Kind.MESSAGE,
+        publish.messages().get(0).messageId(),
+        publish.position().startMicros());
   }
 
   private void startRound(List<LookupKey> keys) {

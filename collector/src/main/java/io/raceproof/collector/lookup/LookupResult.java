@@ -16,12 +16,12 @@ public record LookupResult(List<Event> events, List<MissingEvidence> missingEvid
 
   /** Returns about the heap size of {@code events}. */
   public static long countBytes(Collection<Event> events) {
-    return events.stream()
-        .mapToLong(
-            event ->
-                (long) EVENT_OVERHEAD_BYTES
-                    + event.operation().request().length()
-                    + event.operation().response().length())
-        .sum();
+    return events.stream().mapToLong(LookupResult::countBytes).sum();
+  }
+
+  public static long countBytes(Event event) {
+    return (long) EVENT_OVERHEAD_BYTES
+        + event.operation().request().length()
+        + event.operation().response().length();
   }
 }

@@ -75,6 +75,15 @@ public final class LookupServer {
         matches.stream().limit(MAX_MESSAGE_BATCH_COUNT).forEach(entries::add);
       }
     }
+    if (searches.isEmpty() && entries.isEmpty()) {
+      // In a large cluster, most collectors have nothing, and need no worker and no timer.
+      running.remove(id);
+      peers.sendMessage(
+          sender,
+          new PeerMessage.LookupReply(
+              request.epoch(), request.requestId(), false, List.of(), List.of(), List.of()));
+      return;
+    }
     if (searches.isEmpty()) {
       List<BatchId> matchingIds =
           Stream.concat(unread.stream(), entries.stream().map(LogEntry::getBatchId)).toList();

@@ -184,7 +184,7 @@ public final class CollectorNode {
                     found -> onResult.accept(found.events()),
                     () -> onResult.accept(List.of())),
             shards::findLatestReads,
- peerExamples);
+            peerExamples);
     log.setAppendListener(examples::observeBatch);
     return examples;
   }

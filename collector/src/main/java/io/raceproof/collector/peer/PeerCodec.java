@@ -42,7 +42,7 @@ public final class PeerCodec {
           PeerMessage.StandbyOffer.class,
           PeerMessage.LoadProbe.class,
           PeerMessage.LoadProbeReply.class,
- PeerMessage.ExamplesStored.class);
+          PeerMessage.ExamplesStored.class);
 
   private PeerCodec() {}
 

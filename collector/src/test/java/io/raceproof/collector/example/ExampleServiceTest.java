@@ -100,7 +100,7 @@ class ExampleServiceTest {
                       .toList());
             },
             (keyHashes, onResult) -> onResult.accept(latestReads),
- peerExamples);
+            peerExamples);
   }
 
   @Test
@@ -429,7 +429,7 @@ class ExampleServiceTest {
         scheduler,
         (keys, onResult) -> {},
         (keyHashes, onResult) -> onResult.accept(List.of()),
- new PeerExamples(member -> true, ids -> {}));
+        new PeerExamples(member -> true, ids -> {}));
   }
 
   private List<Trace> findTraces(String key) throws IOException {
