@@ -57,6 +57,7 @@ Each entry records one design decision or measurement: the problem, the options 
 - [Collector cost](collector-performance.md)
 - [Shard layout and the collector's threads](shard-layout.md)
 - [A hot row with many callers](hot-row.md)
+- [Collector cost on live traffic](live-ingest.md)
 - [A backlog of the analysis](analysis-backlog.md)
 - [Knowing that a message has a consumer](known-consumers.md)
 
