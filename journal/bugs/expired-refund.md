@@ -16,5 +16,5 @@
 - **Fix:** Collectors state which receive times their logs cover. A search continues the previous one, and records a gap if the logs have passed it. The leader searches for each anomalous candidate that is still queued or kept after 65 s, and for up to 256 possible workflows, whose omission had cost the report of `ferrydeck`, and a worker gets that result with its job.
   The second replay waits until every live emitter has sealed `max_staleness`, or a possible offset has appeared. It goes by the cluster's time.
 - **Cost:** One background thread on the leader decodes at most ten candidates per second. Past that rate, or 10,000 searches, an offset is unknown and the finding an anomaly until the race recurs.
-- **Open:** A refund inside a declared gap is not seen, and the report stays: withdrawing on any emitter's gap would withdraw nearly every report in a large fleet. Calls to an instrumented callee are still sought in only 512 batches.
+- **Related:** [Gaps and instrumented callees](refund-in-a-gap.md), and [lost logs](refund-lost-in-a-restore.md).
 - **Tests:** `WitnessLookupTest.expiredLogIsNoEvidenceThatNothingWasRefunded` and the two after it; `RecheckTest.queuedJobGetsTheCallsThatTheLogsHadInItsTime` and `secondReplayWaitsForTheBatchesOfASilentEmitter`.

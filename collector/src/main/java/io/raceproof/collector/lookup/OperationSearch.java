@@ -1,5 +1,7 @@
 package io.raceproof.collector.lookup;
 
+import static io.raceproof.protocol.cluster.OperationSource.MAX_EVENT_COUNT;
+
 import io.raceproof.collector.log.BatchLog;
 import io.raceproof.collector.log.LogEntry;
 import io.raceproof.collector.peer.LookupKey;
@@ -10,15 +12,16 @@ import io.raceproof.protocol.witness.OperationQuery;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * Scans batches for an {@link OperationQuery}: the nearest ones, and all that its {@link
- * OperationQuery#findIndexedId index} names.
+ * OperationQuery#findIndexedId index} names or that its {@link OperationQuery#coversService
+ * service} has sent.
  */
 final class OperationSearch {
   private static final int MAX_UNINDEXED_BATCH_COUNT = 512;
-  private static final int MAX_EVENT_COUNT = 4;
 
   private final BatchLog log;
   private final LookupKey key;
@@ -58,28 +61,52 @@ final class OperationSearch {
 
   /** Reads the batches until enough events match, on any thread. */
   List<Event> readMatches() {
+    List<LogEntry> entries = query.coversService() ? listServiceEntries() : listNearestEntries();
+    // The order of batches from several emitters is not that of their events.
+    int sufficientCount = query.coversAllEmitters() ? Integer.MAX_VALUE : MAX_EVENT_COUNT;
+    List<Event> matches = new ArrayList<>();
+    for (int index = 0; index < entries.size() && matches.size() < sufficientCount; index++) {
+      readEvents(entries.get(index)).stream().filter(query::matches).forEach(matches::add);
+    }
+    matches.removeIf(
+        event -> query.coversAllEmitters() && event.position().startMicros() >= key.nearMicros());
+    return selectNearest(matches, key.nearMicros());
+  }
+
+  private List<LogEntry> listNearestEntries() {
     Stream<LogEntry> nearest =
         unindexedEntries.stream()
             .sorted(
                 Comparator.comparingLong(
                     entry -> Math.abs(entry.getCreatedMicros() - key.nearMicros())))
             .limit(MAX_UNINDEXED_BATCH_COUNT);
-    List<LogEntry> entries = Stream.concat(nearest, indexedEntries.stream()).distinct().toList();
-    // The order of batches from several emitters is not that of their events.
-    int sufficientCount = query.coversAllEmitters() ? Integer.MAX_VALUE : MAX_EVENT_COUNT;
-    List<Event> matches = new ArrayList<>();
-    for (int index = 0; index < entries.size() && matches.size() < sufficientCount; index++) {
-      try {
-        Batch batch = log.readBatch(entries.get(index));
-        if (batch != null) {
-          batch.decodeEvents().stream().filter(query::matches).forEach(matches::add);
-        }
-      } catch (FormatException malformed) {
-        // A trace lookup reports the batch if a witness needs it.
-      }
+    return Stream.concat(nearest, indexedEntries.stream()).distinct().toList();
+  }
+
+  /** Reads one batch of each emitter, because only events name their service. */
+  private List<LogEntry> listServiceEntries() {
+    return unindexedEntries.stream()
+        .filter(entry -> entry.getCreatedMicros() >= key.fromMicros())
+        .collect(Collectors.groupingBy(entry -> entry.getBatchId().emitterId()))
+        .values()
+        .stream()
+        .filter(
+            entries ->
+                entries.stream()
+                    .flatMap(entry -> readEvents(entry).stream())
+                    .limit(1)
+                    .anyMatch(event -> query.matchesService(event.origin())))
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private List<Event> readEvents(LogEntry entry) {
+    try {
+      Batch batch = log.readBatch(entry);
+      return batch == null ? List.of() : batch.decodeEvents();
+    } catch (FormatException malformed) {
+      // A trace lookup reports the batch if a witness needs it.
+      return List.of();
     }
-    matches.removeIf(
-        event -> query.coversAllEmitters() && event.position().startMicros() >= key.nearMicros());
-    return selectNearest(matches, key.nearMicros());
   }
 }

@@ -12,22 +12,24 @@ import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.protocol.witness.OperationQuery;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class OffsettingCallTest {
   private final Simulation simulation = new Simulation(1, Mutation.NONE);
   private final SimulatedCluster cluster = simulation.cluster;
 
-  @Test
-  void lookupFindsARefundBeforeThousandsOfOtherBatches() {
+  @ParameterizedTest
+  @EnumSource(names = {"CALL", "ENTRY"})
+  void lookupFindsARefundBeforeThousandsOfOtherBatches(EventKind kind) {
     for (int index = 0; index < 200; index++) {
       cluster.addEmitter("other" + index);
     }
     cluster.queue.runFor(3 * SECOND);
-    Event charge = emitCall("/charges");
+    Event charge = emitCall(kind, "/charges");
     cluster.queue.runFor(SECOND);
-    Event refund = emitCall("/charges/ch_17/refunds");
-    emitCall("/charges/ch_18/refunds");
+    Event refund = emitCall(kind, "/charges/ch_17/refunds");
+    emitCall(kind, "/charges/ch_18/refunds");
     for (int step = 0; step < 40; step++) {
       cluster.queue.runFor(SECOND / 4);
       cluster.emitters.forEach(simulation.workload::emitStatelessRequest);
@@ -40,7 +42,10 @@ class OffsettingCallTest {
         .node
         .getLookupClient()
         .findOperations(
-            OperationQuery.ofCallsWithId(charge, "ch_17"),
+            kind == EventKind.CALL
+                ? OperationQuery.ofCallsWithId(charge, "ch_17")
+                : OperationQuery.ofRequestsWithId(
+                    charge.origin().service(), "ch_17", charge.position().startMicros()),
             charge.position().endMicros() + 30 * SECOND,
             result);
     cluster.queue.runFor(2 * SECOND);
@@ -49,13 +54,13 @@ class OffsettingCallTest {
     assertThat(foundIds).containsExactly(refund.getId());
   }
 
-  private Event emitCall(String uri) {
+  private Event emitCall(EventKind kind, String uri) {
     SimulatedEmitter emitter = cluster.emitters.get(0);
     long startMicros = emitter.readMicros();
     Event call =
         new TraceBuilder(cluster.queue.random.nextLong(), startMicros, "POST /pay")
             .createEvent(
-                EventKind.CALL,
+                kind,
                 Workload.endStep(emitter, startMicros, 1),
                 new RecordedRequest("POST", uri, List.of(), HttpBody.of(Bytes.EMPTY)).encode(),
                 List.of(),

@@ -1,130 +1,218 @@
 package io.raceproof.controller.leader;
 
-import io.raceproof.controller.state.ControllerState;
 import io.raceproof.controller.state.Report;
 import io.raceproof.controller.state.StateCommand;
-import io.raceproof.protocol.config.Configuration;
+import io.raceproof.protocol.cluster.Delivery;
+import io.raceproof.protocol.cluster.WebhookPost;
+import io.raceproof.protocol.cluster.WebhookRoute;
 import io.raceproof.protocol.finding.Finding;
 import io.raceproof.protocol.finding.FindingState;
 import io.raceproof.protocol.finding.Severity;
-import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Supplier;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which findings the webhook must post: new reports, and posted ones that were withdrawn.
+ * Compares one finding with what each receiver has of it. Use it under the state's lock.
+ *
+ * <p>A receiver's {@link Delivery} says what it was sent. A variant is marked as announced once no
+ * receiver lacks it, so that a receiver that is added later does not get the earlier reports.
  */
 final class Announcements {
-  private final StateAccess access;
-  private final Supplier<Configuration> configuration;
+  private final ReportGroup group;
+  private final Finding finding;
+  private final Map<Long, Delivery> deliveries;
+  private final List<WebhookRoute> routes;
+  private final List<Report> confirmed;
+  private final List<WebhookPost> posts = new ArrayList<>();
+  private final List<StateCommand> commands = new ArrayList<>();
 
-  /** By finding id, the severity in the last listing. Guarded by the state's lock. */
-  private final Map<String, Severity> listedSeverities = new HashMap<>();
-
-  /** The ids that the last listing had as withdrawn. Guarded by the state's lock. */
-  private final Set<String> listedWithdrawals = new HashSet<>();
-
-  Announcements(StateAccess access, Supplier<Configuration> configuration) {
-    this.access = access;
-    this.configuration = configuration;
-  }
-
-  List<Finding> listUnannounced() throws IOException {
-    List<StateCommand> commands = new ArrayList<>();
-    List<Finding> findings = access.readLinearizable(state -> selectUnannounced(state, commands));
-    for (StateCommand command : commands) {
-      access.commitCommand(command);
+  Announcements(ReportGroup group, Map<Long, Delivery> deliveries, List<WebhookRoute> routes) {
+    this.group = group;
+    this.deliveries = deliveries;
+    this.routes = routes;
+    finding = group.toFinding();
+    confirmed = group.listInState(FindingState.CONFIRMED);
+    if (finding.state() == FindingState.SUPPRESSED || group.isSuppressed(FindingState.CONFIRMED)) {
+      endAnnouncement(group.reports());
+    } else if (confirmed.isEmpty()) {
+      planWithdrawals();
+    } else {
+      planReports();
     }
-    return findings;
   }
 
-  /** Marks the variants that a post covered. The finding may have become more severe during it. */
-  void markAnnounced(ReportGroup group) throws IOException {
-    if (access.callLocked(state -> listedWithdrawals.contains(group.getId()))) {
-      for (StateCommand command : access.callLocked(state -> clearRetractedMarks(group))) {
-        access.commitCommand(command);
+  List<WebhookPost> listPosts() {
+    return posts;
+  }
+
+  /** Returns the changes of marks and deliveries that need no post. */
+  List<StateCommand> listCommands() {
+    return commands;
+  }
+
+  private void planReports() {
+    Severity severity = group.getPrimary().getSeverity();
+    Set<Long> urlHashes = selectReceivers(severity, finding.owners());
+    Set<Long> announcedHashes =
+        group.isAnnounced() ? selectReceivers(severity, listAnnouncedOwners()) : Set.of();
+    for (long urlHash : urlHashes) {
+      Delivery last = deliveries.get(urlHash);
+      boolean current =
+          last != null
+              && last.kind() == Delivery.Kind.REPORT
+              && last.severity().compareTo(severity) >= 0
+              && (group.isAnnounced() || standsForPrimary(last));
+      if (last == null ? !announcedHashes.contains(urlHash) : !current) {
+        addPost(urlHash, finding, createDelivery(Delivery.Kind.REPORT, confirmed, last));
+      } else if (last != null && !last.accepted()) {
+        addPost(urlHash, finding, last);
       }
-      return;
     }
-    List<String> reportIds =
-        access.callLocked(
-            state ->
-                listCoveredIds(group, listedSeverities.getOrDefault(group.getId(), Severity.HIGH)));
-    for (String reportId : reportIds) {
-      access.commitCommand(new StateCommand.MarkAnnounced(reportId));
+    if (posts.isEmpty() && (group.isAnnounced() || !urlHashes.isEmpty())) {
+      clearMarks(listWithdrawn());
+      // Without its own mark, a later variant would be posted when the announced one is fixed.
+      confirmed.stream()
+          .filter(report -> !report.isAnnounced())
+          .sorted(Comparator.comparing(Report::getSeverity).reversed())
+          .forEach(report -> commands.add(new StateCommand.MarkAnnounced(report.getId())));
     }
   }
 
-  private List<Finding> selectUnannounced(ControllerState state, List<StateCommand> commands) {
-    List<Finding> findings = new ArrayList<>();
-    FindingPolicy policy = FindingPolicy.of(state, configuration.get(), access.getTime());
-    listedSeverities.clear();
-    listedWithdrawals.clear();
-    for (Report first : state.getReports().listReports()) {
-      // A post is sent once, so it waits for the values.
-      if (!first.getId().equals(first.getGroupId()) || first.isMinimizing(state.getJobs())) {
-        continue;
-      }
-      ReportGroup group = ReportGroup.of(state, first, policy);
-      Finding finding = group.toFinding();
-      if (finding.state() == FindingState.SUPPRESSED
-          || group.isSuppressed(FindingState.CONFIRMED)) {
-        group.reports().stream()
-            .filter(report -> report.isAnnounced() && state.hasFormat(3))
-            .forEach(
-                report ->
-                    commands.add(
-                        new StateCommand.MarkAnnounced(report.getId(), /* cleared= */ true)));
-      } else if (group.isAnnounced()) {
-        commands.addAll(clearRetractedMarks(group));
-        // Without its own mark, a later variant would be posted when the announced one is fixed.
-        listCoveredIds(group, group.getPrimary().getSeverity())
-            .forEach(id -> commands.add(new StateCommand.MarkAnnounced(id)));
-      } else if (finding.state() == FindingState.CONFIRMED) {
-        findings.add(finding);
-        listedSeverities.put(finding.id(), group.getPrimary().getSeverity());
-      } else if (!listRetracted(group).isEmpty()) {
-        findings.add(
+  /** A variant that has not been announced may bring a further team. */
+  private List<String> listAnnouncedOwners() {
+    return group
+        .policy()
+        .configuration()
+        .listOwners(
+            group.reports().stream()
+                .filter(report -> report.isAnnounced() || !confirmed.contains(report))
+                .flatMap(report -> report.getProof().services().stream())
+                .toList());
+  }
+
+  private boolean standsForPrimary(Delivery delivery) {
+    return confirmed.stream()
+        .filter(report -> report.getSeverity() == group.getPrimary().getSeverity())
+        .anyMatch(report -> standsFor(delivery, report));
+  }
+
+  private static boolean standsFor(Delivery delivery, Report report) {
+    return report.getConfirmedAt().equals(delivery.variants().get(report.getId()));
+  }
+
+  private void planWithdrawals() {
+    List<Report> withdrawn = listWithdrawn();
+    for (long urlHash : withdrawn.isEmpty() ? Set.<Long>of() : listUrlHashes()) {
+      Delivery last = deliveries.get(urlHash);
+      Report report =
+          withdrawn.stream()
+              .filter(variant -> needsWithdrawal(variant, urlHash, last))
+              .findFirst()
+              .orElse(null);
+      if (report != null) {
+        FindingPolicy policy = group.policy();
+        addPost(
+            urlHash,
             policy
-                .applyConfiguration(policy.describeReport(listRetracted(group).get(0)), List.of())
-                .withId(group.getId()));
-        listedWithdrawals.add(group.getId());
+                .applyConfiguration(policy.describeReport(report), List.of())
+                .withId(group.getId()),
+            last != null && last.kind() == Delivery.Kind.WITHDRAWAL
+                ? last
+                : createDelivery(Delivery.Kind.WITHDRAWAL, List.of(report), last));
       }
     }
-    return findings;
+    if (posts.isEmpty()) {
+      clearMarks(withdrawn);
+      endAnnouncement(group.reports().stream().filter(Report::isFixed).toList());
+    }
   }
 
-  /** Returns the variants that were posted as reports, and that a recheck has since withdrawn. */
-  private static List<Report> listRetracted(ReportGroup group) {
+  private boolean needsWithdrawal(Report report, long urlHash, @Nullable Delivery last) {
+    if (last == null) {
+      // Formats before 5 stored no deliveries.
+      return report.isAnnounced()
+          && selectReceivers(report.getSeverity(), finding.owners()).contains(urlHash);
+    }
+    return switch (last.kind()) {
+      case REPORT -> report.isAnnounced() || last.variants().containsKey(report.getId());
+      case WITHDRAWAL -> !last.accepted();
+      case ENDED -> false;
+    };
+  }
+
+  /** Returns the variants that a replay, and not their owner, has cleared. */
+  private List<Report> listWithdrawn() {
     return group.reports().stream()
-        .filter(
+        .filter(report -> report.isRetracted() || report.isWithdrawn())
+        .filter(report -> !confirmed.contains(report))
+        .toList();
+  }
+
+  /** Makes {@code reports} new again, and ends the deliveries that stand for no other variant. */
+  private void endAnnouncement(List<Report> reports) {
+    clearMarks(reports);
+    List<String> ids = reports.stream().map(Report::getId).toList();
+    deliveries.forEach(
+        (urlHash, last) -> {
+          if (last.kind() == Delivery.Kind.REPORT && ids.containsAll(last.variants().keySet())) {
+            commands.add(
+                new StateCommand.ReplaceDelivery(group.getId(), urlHash, last, last.toEnded()));
+          }
+        });
+  }
+
+  private void clearMarks(List<Report> reports) {
+    reports.stream()
+        .filter(Report::isAnnounced)
+        .forEach(
             report ->
-                report.isAnnounced()
-                    && report.isRetracted()
-                    && group.policy().deriveState(report) != FindingState.CONFIRMED)
-        .toList();
+                commands.add(new StateCommand.MarkAnnounced(report.getId(), /* cleared= */ true)));
   }
 
-  private static List<StateCommand> clearRetractedMarks(ReportGroup group) {
-    return listRetracted(group).stream()
-        .<StateCommand>map(
-            report -> new StateCommand.MarkAnnounced(report.getId(), /* cleared= */ true))
-        .toList();
+  private Delivery createDelivery(
+      Delivery.Kind kind, List<Report> variants, @Nullable Delivery last) {
+    long number =
+        Math.max(
+            group.reports().stream().mapToLong(Report::getAnnouncementCount).sum(),
+            last == null ? 0 : last.number() + 1);
+    Severity severity = Collections.max(variants.stream().map(Report::getSeverity).toList());
+    // The time tells apart the posts before and after a deletion, which resets the number.
+    String name =
+        kind == Delivery.Kind.WITHDRAWAL
+            ? variants.get(0).getConfirmedAt() + "-withdrawn"
+            : finding.confirmedAt() + (severity == Severity.LOW ? "-low" : "");
+    SortedMap<String, Instant> times = new TreeMap<>();
+    variants.forEach(report -> times.put(report.getId(), report.getConfirmedAt()));
+    return new Delivery(
+        kind,
+        group.getId() + "@" + name + (number == 0 ? "" : "-" + number),
+        number,
+        severity,
+        times,
+        /* accepted= */ false);
   }
 
-  private static List<String> listCoveredIds(ReportGroup group, Severity postedSeverity) {
-    return group.listInState(FindingState.CONFIRMED).stream()
-        .filter(
-            report -> !report.isAnnounced() && report.getSeverity().compareTo(postedSeverity) <= 0)
-        // The first mark changes the delivery id, so it must also end the post's repeats.
-        .sorted(Comparator.comparing(Report::getSeverity).reversed())
-        .map(Report::getId)
-        .toList();
+  private void addPost(long urlHash, Finding content, Delivery delivery) {
+    posts.add(new WebhookPost(urlHash, content, deliveries.get(urlHash), delivery));
+  }
+
+  private Set<Long> listUrlHashes() {
+    return routes.stream().map(WebhookRoute::urlHash).collect(Collectors.toSet());
+  }
+
+  private Set<Long> selectReceivers(Severity severity, List<String> owners) {
+    return routes.stream()
+        .filter(route -> severity.compareTo(route.minSeverity()) >= 0 && route.servesAny(owners))
+        .map(WebhookRoute::urlHash)
+        .collect(Collectors.toSet());
   }
 }

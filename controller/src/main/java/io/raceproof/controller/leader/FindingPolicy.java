@@ -179,6 +179,9 @@ record FindingPolicy(
     if (report.isRetracted() && assessment.offset()) {
       return "the report was withdrawn: " + assessment.unwitnessedReason();
     }
+    if (report.isRetracted() && assessment.proofs().isEmpty()) {
+      return "the report was withdrawn: no proof holds with production's current readers and jobs, so only its owner knows whether this outcome is intended";
+    }
     if (assessment.outcomeKey().hasUntestedRepair()) {
       return "a replay reproduced this outcome, and could not test a job that may repair it";
     }

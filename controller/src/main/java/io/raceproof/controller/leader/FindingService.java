@@ -43,7 +43,7 @@ import java.util.stream.IntStream;
 final class FindingService implements FindingStore {
   private static final Pattern CONFIGURATION_LINE = Pattern.compile("\\w: [\\[{]");
 
-  private static final Comparator<Finding> LIST_ORDER =
+  static final Comparator<Finding> LIST_ORDER =
       Comparator.comparing(Finding::getKind)
           .thenComparing(FindingService::getRank, Comparator.reverseOrder())
           .thenComparing(finding -> finding.severity() != Severity.HIGH)
@@ -55,7 +55,6 @@ final class FindingService implements FindingStore {
   private final StateAccess access;
   private final AdmissionService admission;
   private final CoverageTracker coverage;
-  private final Announcements announcements;
   private final FindingListing listing;
   private final Supplier<Configuration> configuration;
 
@@ -68,7 +67,6 @@ final class FindingService implements FindingStore {
     this.admission = admission;
     this.coverage = coverage;
     this.configuration = configuration;
-    announcements = new Announcements(access, configuration);
     listing =
         new FindingListing(
             access::getTime,
@@ -224,19 +222,6 @@ final class FindingService implements FindingStore {
               + " removes all variants");
     }
     return true;
-  }
-
-  @Override
-  public List<Finding> listUnannouncedFindings() throws IOException {
-    return announcements.listUnannounced().stream().sorted(LIST_ORDER).toList();
-  }
-
-  @Override
-  public void markAnnounced(String id) throws IOException {
-    Optional<ReportGroup> group = access.callLocked(state -> findGroup(state, id));
-    if (group.isPresent()) {
-      announcements.markAnnounced(group.get());
-    }
   }
 
   private static int getRank(Finding finding) {

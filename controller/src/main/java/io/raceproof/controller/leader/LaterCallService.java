@@ -5,6 +5,7 @@ import io.raceproof.controller.state.EpochMicros;
 import io.raceproof.controller.state.KeptCandidate;
 import io.raceproof.controller.state.LaterCallTable;
 import io.raceproof.controller.state.Recheck;
+import io.raceproof.controller.state.Roster;
 import io.raceproof.controller.state.SignatureHistory;
 import io.raceproof.controller.state.StateCommand;
 import io.raceproof.protocol.cluster.EmitterProgress;
@@ -21,6 +22,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -44,6 +47,12 @@ public final class LaterCallService {
   /** Well below the logs' retention of 105 s. */
   private static final long MAX_INTERVAL_MICROS = 65_000_000;
 
+  /** Well below the 52 s for which a collector's status lists a defect. */
+  private static final long LOSS_INTERVAL_MICROS = 10_000_000;
+
+  /** A service that lost events this long before a race, up to thrice that, does so regularly. */
+  private static final long RECURRING_LOSS_MICROS = 300_000_000;
+
   private static final int MAX_DROP_COUNT = 256;
 
   private final StateAccess access;
@@ -53,18 +62,28 @@ public final class LaterCallService {
   /** By occurrence, when a failed search may run again. */
   private final Map<String, Long> retryMicros = new HashMap<>();
 
+  private final EventLosses losses = new EventLosses();
+  private long lossesReadMicros;
+
   /** Looks the calls up on the collectors. */
   public interface Searcher {
     /**
-     * {@code complete} means that every batch up to the end of {@code maxStaleness} has arrived.
+     * Searches for the calls within {@code max_staleness}.
+     *
+     * @param complete whether no further batch of that time is awaited
+     * @param lossyServices those whose events of that time are partly lost. The results have a gap
+     *     if one of them calls an effect's target
      */
     List<LaterCalls> searchCalls(
-        Candidate candidate, Duration maxStaleness, List<LaterCalls> known, boolean complete)
+        Candidate candidate, List<LaterCalls> known, boolean complete, Set<String> lossyServices)
         throws IOException;
   }
 
   private record DueSearch(
-      LaterCallTable.Search search, List<LaterCalls> known, boolean complete) {}
+      LaterCallTable.Search search,
+      List<LaterCalls> known,
+      boolean complete,
+      Set<String> lossyServices) {}
 
   LaterCallService(
       StateAccess access, CoverageTracker coverage, Supplier<Configuration> configuration) {
@@ -92,7 +111,10 @@ public final class LaterCallService {
       Candidate candidate =
           CompressedJson.decodeValue(access.readBlob(due.search.candidate()), Candidate.class);
       List<LaterCalls> results =
-          searcher.searchCalls(candidate, maxStaleness, due.known, due.complete);
+          searcher.searchCalls(candidate, due.known, due.complete, due.lossyServices);
+      if (access.callLocked(state -> mayHideCall(state.getRoster(), due, candidate))) {
+        results = results.stream().map(LaterCalls::withGap).toList();
+      }
       access.commitCommand(new StateCommand.SaveLaterCalls(id, results, nowMicros));
       retryMicros.remove(id);
     }
@@ -101,6 +123,9 @@ public final class LaterCallService {
   private Optional<DueSearch> selectSearch(
       ControllerState state, Duration maxStaleness, long nowMicros, List<StateCommand> drops) {
     long stalenessMicros = TimeUnit.MICROSECONDS.convert(maxStaleness.plus(DELIVERY_DELAY));
+    if (Math.abs(nowMicros - lossesReadMicros) >= LOSS_INTERVAL_MICROS) {
+      readLosses(state, stalenessMicros, nowMicros);
+    }
     Arrivals arrivals = null;
     for (LaterCallTable.Search search : state.getLaterCalls().listPending()) {
       long deadlineMicros = search.endMicros() + stalenessMicros;
@@ -122,12 +147,52 @@ public final class LaterCallService {
               || (nowMicros >= deadlineMicros
                   && arrivals.coversRange(search.endMicros(), lastCallMicros));
       if (periodic || complete || search.searchedMicros() < deadlineMicros) {
+        readLosses(state, stalenessMicros, nowMicros);
+        Set<String> lossyServices =
+            new TreeSet<>(losses.listLossyServices(search.endMicros(), lastCallMicros));
+        if (expired) {
+          arrivals.outstandingBatches.stream()
+              .filter(defect -> defect.overlapsRange(search.endMicros(), lastCallMicros))
+              .forEach(
+                  defect ->
+                      lossyServices.addAll(EventLosses.listServices(defect, state.getRoster())));
+        }
         return Optional.of(
             new DueSearch(
-                search, state.getLaterCalls().getResults(search.occurrenceId()), complete));
+                search,
+                state.getLaterCalls().getResults(search.occurrenceId()),
+                complete,
+                lossyServices));
       }
     }
     return Optional.empty();
+  }
+
+  private void readLosses(ControllerState state, long stalenessMicros, long nowMicros) {
+    lossesReadMicros = nowMicros;
+    losses.addDefects(
+        coverage.listDefects(state),
+        state.getRoster(),
+        nowMicros - stalenessMicros - 2 * MAX_WAIT_MICROS,
+        nowMicros);
+  }
+
+  /**
+   * Any service may make its first call to the target in its gap. But one that loses events
+   * regularly would then prevent every report, so it counts only if it shares the contested key.
+   */
+  private boolean mayHideCall(Roster roster, DueSearch due, Candidate candidate) {
+    long patternId = candidate.witness().signature().patternId();
+    List<String> regularServices =
+        losses.listLossyServices(
+            due.search.endMicros() - 3 * RECURRING_LOSS_MICROS,
+            due.search.endMicros() - RECURRING_LOSS_MICROS);
+    return due.lossyServices.stream()
+        .anyMatch(
+            service ->
+                !regularServices.contains(service)
+                    || roster.mayAccessAnyPattern(service)
+                    || roster.getPatternIds(service).contains(patternId));
   }
 
   /** Whether the candidate may still be replayed. */
@@ -140,7 +205,7 @@ public final class LaterCallService {
                 .map(KeptCandidate::job),
             history.flatMap(found -> found.findReport(state.getReports())).stream()
                 .flatMap(report -> state.getReports().listGroup(report.getGroupId()).stream())
-                .flatMap(variant -> variant.findRecheck().stream())
+                .flatMap(variant -> variant.listRechecks().stream())
                 .map(Recheck::job))
         .flatMap(jobs -> jobs)
         .anyMatch(job -> job.candidate().equals(search.candidate()));

@@ -64,7 +64,7 @@ public final class LeaderServices {
     replacements = new ReplacementReviewer(access, nodes);
     FindingService findings = new FindingService(access, admission, coverage, configuration);
     counts = new CountReplicator(access, coverage, untested);
-    WebhookService webhook = new WebhookService(access, coverage);
+    WebhookService webhook = new WebhookService(access, coverage, configuration);
     StatusService status =
         new StatusService(
             access,

@@ -82,7 +82,7 @@ final class LeaseService implements ReplayQueue {
               .findReport(job.groupId())
               .map(report -> StoredBundle.forRerun(policy.describeReport(report), report))
               .orElse(null),
-          state.getSignatures().isRetry(job) ? state.getRoster().getDeployedDigests() : Map.of(),
+          isRepetition(state, job) ? state.getRoster().getDeployedDigests() : Map.of(),
           listPinnedBuilds(state, job),
           listReportedProofs(state, job),
           getSharedLengthLimits(state, job),
@@ -334,8 +334,13 @@ final class LeaseService implements ReplayQueue {
             .isPresent();
   }
 
+  /** Whether the candidate has had a replay, whose builds a deployment may have replaced since. */
+  private static boolean isRepetition(ControllerState state, Job job) {
+    return state.getSignatures().isRetry(job) || state.getReports().isRecheck(job);
+  }
+
   private static List<DeployedBuild> listPinnedBuilds(ControllerState state, Job job) {
-    if (state.getSignatures().isRetry(job)) {
+    if (isRepetition(state, job)) {
       return state.getRoster().listDeployedBuilds();
     }
     return state.getReports().findReport(job.groupId()).stream()

@@ -11,7 +11,6 @@ import io.raceproof.controller.state.StateCommand;
 import io.raceproof.protocol.cluster.Member;
 import io.raceproof.protocol.cluster.Role;
 import io.raceproof.protocol.config.Configuration;
-import io.raceproof.protocol.finding.Harm;
 import io.raceproof.protocol.witness.ConsultedReaders;
 import java.io.IOException;
 import java.time.Duration;
@@ -21,7 +20,7 @@ import java.util.List;
 import java.util.function.Supplier;
 
 /**
- * Ends each report's {@link Recheck}. A second replay can only differ if production has a new
+ * Ends each report's next {@link Recheck}. A second replay can only differ if production has a new
  * reader of its keys or may have offset an effect, so the other candidates are dropped without one.
  */
 final class RecheckScheduler {
@@ -75,13 +74,12 @@ final class RecheckScheduler {
                 droppedIds.add(report.getId());
               }
             } else if (EpochMicros.toInstant(recheck.job().witness().endMicros()).isBefore(cutoff)
-                && !(report.getProof().diagnosis().harm() == Harm.DUPLICATE_EFFECT
+                && !(report.isDuplicateEffect()
                     && state.getLaterCalls().awaitsSearch(recheck.job().witness()))) {
               due.add(
                   new DueRecheck(
                       report.getId(),
-                      report.isRetracted()
-                          || report.getProof().diagnosis().harm() == Harm.DUPLICATE_EFFECT,
+                      report.isRetracted() || report.isDisputed() || report.isDuplicateEffect(),
                       recheck.readers()));
             }
           }

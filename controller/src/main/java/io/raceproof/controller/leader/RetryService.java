@@ -116,6 +116,7 @@ final class RetryService implements ReaderRegistry {
     }
     List<KeptCandidate> idle = new ArrayList<>();
     List<KeptCandidate> queued = new ArrayList<>();
+    List<BlobId> replayedIds = new ArrayList<>();
     Instant sampledBefore =
         access
             .getTime()
@@ -124,6 +125,12 @@ final class RetryService implements ReaderRegistry {
     access.forEachLocked(
         access.callLocked(state -> List.copyOf(state.getSignatures().listHistories())),
         (state, history) -> {
+          if (!history.listKeptCandidates().isEmpty()) {
+            state
+                .getJobs()
+                .listGroupJobs(history.getId())
+                .forEach(job -> replayedIds.add(job.candidate()));
+          }
           for (KeptCandidate kept : history.listKeptCandidates()) {
             (state.getJobs().listGroupJobs(history.getId()).stream()
                         .anyMatch(state.getSignatures()::isRetry)
@@ -142,7 +149,8 @@ final class RetryService implements ReaderRegistry {
         access.callLocked(state -> state.getRoster().listDeployedBuilds()).stream()
             .collect(Collectors.groupingBy(DeployedBuild::service));
     List<String> signatureIds =
-        selectOutdated(idle, queued, deployed, access.callLocked(state -> state.hasFormat(4)));
+        selectOutdated(
+            idle, queued, replayedIds, deployed, access.callLocked(state -> state.hasFormat(4)));
     if (!signatureIds.isEmpty()) {
       access.commitCommand(new StateCommand.EnqueueRetries(signatureIds, access.getTime()));
     }
@@ -171,14 +179,17 @@ final class RetryService implements ReaderRegistry {
   private synchronized List<String> selectOutdated(
       List<KeptCandidate> idle,
       List<KeptCandidate> queued,
+      List<BlobId> replayedIds,
       Map<String, List<DeployedBuild>> deployedBuilds,
       boolean acceptsAnomalies) {
     Map<String, Long> builds = nodes.getAgreedFingerprints();
     Optional<Long> settings = nodes.findAgreedSettings();
     Map<BlobId, Integer> previousCounts = comparedCounts;
     comparedCounts = new HashMap<>();
-    Stream.concat(idle.stream(), queued.stream())
-        .map(kept -> kept.job().candidate())
+    // A queued candidate that another has displaced is kept again after its replay.
+    Stream.concat(
+            Stream.concat(idle.stream(), queued.stream()).map(kept -> kept.job().candidate()),
+            replayedIds.stream())
         .forEach(id -> comparedCounts.put(id, previousCounts.getOrDefault(id, 0)));
     Set<String> signatureIds = new LinkedHashSet<>();
     for (KeptCandidate kept : idle) {

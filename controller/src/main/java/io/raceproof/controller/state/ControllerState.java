@@ -278,6 +278,10 @@ public final class ControllerState implements ReplicatedState {
       getReports()
           .findReport(mark.reportId())
           .ifPresent(report -> report.setAnnounced(!mark.cleared(), upgraded));
+    } else if (command instanceof StateCommand.ReplaceDelivery replace) {
+      if (getReports().findReport(replace.findingId()).isPresent()) {
+        getReports().getDeliveries().replaceDelivery(replace);
+      }
     } else if (command instanceof StateCommand.DelayPosts delay) {
       getReports().setPostDelay(delay);
     } else if (command instanceof StateCommand.UpdateLostBlobs update) {

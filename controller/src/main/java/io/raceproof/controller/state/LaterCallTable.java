@@ -6,9 +6,11 @@ import io.raceproof.protocol.event.EventId;
 import io.raceproof.protocol.witness.Witness;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
 /**
@@ -46,12 +48,27 @@ public final class LaterCallTable {
 
   /** Whether a batch that is yet to be searched may change the verdict on {@code witness}. */
   public boolean awaitsSearch(Witness witness) {
-    return pending.containsKey(getOccurrenceId(witness))
-        && getResults(witness).stream()
-            .collect(Collectors.groupingBy(LaterCalls::routeHash))
-            .values()
-            .stream()
-            .allMatch(duplicates -> LaterCalls.findOffsettingRoute(duplicates).isEmpty());
+    return pending.containsKey(getOccurrenceId(witness)) && findOffsettingRoute(witness).isEmpty();
+  }
+
+  /** Describes why production may have offset an effect, as far as is known without a replay. */
+  Optional<String> describePossibleOffset(Witness witness) {
+    return findOffsettingRoute(witness)
+        .map(LaterCalls::describeOffset)
+        .or(
+            () ->
+                getResults(witness).stream().anyMatch(LaterCalls::hasGap)
+                    ? Optional.of(LaterCalls.GAP_REASON)
+                    : Optional.empty());
+  }
+
+  private Optional<String> findOffsettingRoute(Witness witness) {
+    return getResults(witness).stream()
+        .collect(Collectors.groupingBy(LaterCalls::routeHash))
+        .values()
+        .stream()
+        .flatMap(duplicates -> LaterCalls.findOffsettingRoute(duplicates).stream())
+        .min(Comparator.naturalOrder());
   }
 
   public List<LaterCalls> getResults(Witness witness) {

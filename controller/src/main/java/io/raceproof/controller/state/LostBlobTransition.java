@@ -25,13 +25,9 @@ final class LostBlobTransition {
     for (String id : update.restoredReportIds()) {
       state.getReports().findReport(id).ifPresent(report -> report.setProofLost(false));
     }
+    RecheckTransitions rechecks = new RecheckTransitions(state);
     for (Report report : state.getReports().listReports()) {
-      if (report
-          .findRecheck()
-          .filter(recheck -> lostIds.contains(recheck.job().candidate()))
-          .isPresent()) {
-        report.dropRecheck();
-      }
+      rechecks.removeLostOccurrences(report, lostIds);
       if (!report.isProofLost()
           && (lostIds.contains(report.getProof().proof())
               || lostIds.contains(report.getProof().candidate()))) {

@@ -2,7 +2,6 @@ package io.raceproof.controller.state;
 
 import io.raceproof.protocol.finding.Assessment;
 import io.raceproof.protocol.finding.FindingState;
-import io.raceproof.protocol.finding.Harm;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.ConflictHints;
 import io.raceproof.protocol.witness.ConflictSummary;
@@ -25,6 +24,7 @@ final class ReplayTransitions {
   private final ReportTable reports;
   private final DeletionTable deletions;
   private final @Nullable LaterCallTable laterCalls;
+  private final RecheckTransitions rechecks;
   private final boolean upgraded;
   private final boolean hasFormat4;
   private final boolean hasFormat5;
@@ -35,6 +35,7 @@ final class ReplayTransitions {
     reports = state.getReports();
     deletions = state.getDeletions();
     laterCalls = state.hasFormat(5) ? state.getLaterCalls() : null;
+    rechecks = new RecheckTransitions(state);
     upgraded = state.hasFormat(3);
     hasFormat4 = state.hasFormat(4);
     hasFormat5 = state.hasFormat(5);
@@ -137,11 +138,13 @@ final class ReplayTransitions {
   }
 
   void updateRechecks(StateCommand.UpdateRechecks command) {
-    command.droppedReportIds().forEach(id -> reports.findReport(id).ifPresent(Report::dropRecheck));
+    command
+        .droppedReportIds()
+        .forEach(id -> reports.findReport(id).ifPresent(rechecks::abandonRecheck));
     for (String id : command.queuedReportIds()) {
       reports
           .findReport(id)
-          .flatMap(Report::markRecheckQueued)
+          .flatMap(report -> report.getEvidence().markNextQueued())
           .filter(job -> signatures.findHistory(job.groupId()).isPresent())
           .ifPresent(job -> enqueueRetry(job, command.at()));
     }
@@ -152,23 +155,6 @@ final class ReplayTransitions {
         .noneMatch(job -> job.witness().equals(first.witness()))) {
       jobs.addJob(first.toRetry(jobs.allocateJobId(at), at));
     }
-  }
-
-  /** Returns the reports whose recheck {@code job} has performed, and ends their rechecks. */
-  private List<Report> finishRechecks(Job job) {
-    List<Report> rechecked =
-        reports.listReports().stream()
-            .filter(
-                report ->
-                    report
-                        .findRecheck()
-                        .filter(
-                            recheck ->
-                                recheck.queued() && recheck.job().witness().equals(job.witness()))
-                        .isPresent())
-            .toList();
-    rechecked.forEach(Report::dropRecheck);
-    return rechecked;
   }
 
   void completeJob(StateCommand.CompleteJob command) {
@@ -189,16 +175,12 @@ final class ReplayTransitions {
     if (laterCalls != null && command.verdict() instanceof Verdict.Refuted) {
       laterCalls.removeSearch(job);
     }
-    for (Report report : finishRechecks(job)) {
-      if (command.verdict() instanceof Verdict.Benign benign) {
-        report.retractAsRepaired(job.witness(), benign.reason());
-      }
-    }
+    List<Report> rechecked = rechecks.applyVerdict(job, command.verdict());
     if (command.verdict() instanceof Verdict.Benign benign) {
       // A replay after the previewing worker's death may know of a repair.
       reports.listReports().stream()
-          .filter(Report::isPreview)
-          .forEach(report -> report.retractAsRepaired(job.witness(), benign.reason()));
+          .filter(report -> report.isPreview() && report.restsOn(job.witness()))
+          .forEach(report -> report.withdrawAsRepaired(benign.reason()));
     }
     if (!(command.verdict() instanceof Verdict.Inconclusive)) {
       closePreview(job, command.verdict().describeReason());
@@ -214,6 +196,11 @@ final class ReplayTransitions {
     }
     if (retry && command.verdict() instanceof Verdict.Benign benign) {
       for (Report report : reports.listReports()) {
+        if (hasFormat5
+            && (report.isDisputed() || (rechecked.contains(report) && report.isProven()))) {
+          // Another occurrence supports it.
+          continue;
+        }
         if (history.findReport(reports).equals(Optional.of(report))
             || (hasFormat4
                 && report.isOpen()
@@ -285,7 +272,7 @@ final class ReplayTransitions {
     }
     if (job.priority() == Priority.RERUN) {
       Report report = reports.findReport(job.groupId()).orElseThrow();
-      report.recordRerun(command);
+      report.recordRerun(command, hasFormat5);
       restoreKeptCandidate(report, job, command);
       return;
     }
@@ -309,11 +296,7 @@ final class ReplayTransitions {
       removeUnprovenRetries(history);
     }
     signatures.updateHistory(history, () -> history.recordProof(job, command, shownWitness));
-    List<Report> rechecked = finishRechecks(job);
-    if (assessment != null && assessment.offset()) {
-      rechecked.forEach(report -> report.retractAsOffset(job.witness(), assessment));
-    }
-    history.attachReport(addProof(job, command, /* rechecked= */ !rechecked.isEmpty()));
+    history.attachReport(addProof(job, command, rechecks.applyAssessment(job, assessment)));
     closePreview(job, "it proved another outcome");
     for (Job queued : jobs.listGroupJobs(history.getId())) {
       if (command.proof().linesHash() == null && history.isProven(queued.witness(), reports)) {
@@ -352,7 +335,8 @@ final class ReplayTransitions {
     evictSignatures(command.at());
   }
 
-  private Report addProof(Job job, StateCommand.ConfirmJob command, boolean rechecked) {
+  private Report addProof(
+      Job job, StateCommand.ConfirmJob command, RecheckTransitions.Finished finished) {
     Report.ProofSummary summary = Report.ProofSummary.of(job, command.proof(), command.at());
     List<Report> related =
         command.inputs() == null
@@ -361,21 +345,7 @@ final class ReplayTransitions {
     Map<String, Report.ProofSummary> previousProofs = new LinkedHashMap<>();
     related.forEach(report -> previousProofs.put(report.getId(), report.getProof()));
     Report report = command.inputs() == null ? reports.mergeReports(summary) : related.get(0);
-    boolean provisional = !rechecked && summary.assessment() != null && summary.isProven();
-    // Every occurrence looks harmful until its repair, so only a recheck reopens a retracted
-    // report.
-    boolean deferred = provisional && report.isRetracted();
-    if (!deferred) {
-      report.addProof(summary, command, upgraded);
-    }
-    if (provisional
-        && command.inputs() != null
-        && (deferred ? report.findRecheck().isEmpty() : summary.equals(report.getProof()))) {
-      report.setRecheck(new Recheck(job, command.inputs().readers(), /* queued= */ false));
-      if (laterCalls != null && summary.diagnosis().harm() == Harm.DUPLICATE_EFFECT) {
-        laterCalls.addSearch(job);
-      }
-    }
+    rechecks.addProof(report, job, summary, command, finished);
     previousProofs.forEach(
         (reportId, previous) -> {
           if (!previous.equals(report.getProof())) {

@@ -14,6 +14,7 @@ import io.raceproof.protocol.finding.Decision;
 import io.raceproof.protocol.finding.Diagnosis;
 import io.raceproof.protocol.finding.Evidence;
 import io.raceproof.protocol.finding.FindingState;
+import io.raceproof.protocol.finding.Harm;
 import io.raceproof.protocol.finding.OutcomeKey;
 import io.raceproof.protocol.finding.ProofPreview;
 import io.raceproof.protocol.finding.Reporting;
@@ -33,6 +34,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -80,22 +82,16 @@ public final class Report {
   private Instant firstSeenAt;
   private Instant confirmedAt;
   private long occurrenceCount;
-  private boolean fixed;
-  private boolean benign;
-
-  /**
-   * Whether the last rerun was inconclusive, so that no earlier one speaks for the current build.
-   */
-  private boolean undecided;
+  @JsonIgnore private ReportStatus status = ReportStatus.OPEN;
 
   /** The settings of the last rerun, if that did not reproduce the harm; otherwise null. */
   private @Nullable Long rerunSettingsFingerprint;
 
-  /** Whether a recheck has withdrawn this report, and no later one has upheld it. */
-  private boolean retracted;
+  private ReportEvidence occurrences = new ReportEvidence();
 
-  private @Nullable Recheck recheck;
+  /** Whether all receivers have accepted a post that covers this. See {@link DeliveryTable}. */
   private boolean announced;
+
   private long announcementCount;
   private boolean proofLost;
 
@@ -230,21 +226,15 @@ public final class Report {
 
   /** Returns nothing while the race reproduces. Its state then follows from its assessment. */
   public Optional<FindingState> findClosedState() {
-    if (isOpen()) {
-      return Optional.empty();
-    }
-    if (undecided) {
-      return Optional.of(FindingState.INCONCLUSIVE);
-    }
-    return Optional.of(fixed ? FindingState.FIXED : FindingState.BENIGN);
+    return status.findClosedState();
   }
 
   public boolean isOpen() {
-    return !fixed && !benign;
+    return findClosedState().isEmpty();
   }
 
   /** Whether a replay has shown that the race has no lasting consequence. */
-  boolean isWithdrawn() {
+  public boolean isWithdrawn() {
     return findClosedState().equals(Optional.of(FindingState.BENIGN));
   }
 
@@ -253,7 +243,7 @@ public final class Report {
     return isOpen() && proof.isProven();
   }
 
-  private static boolean isProven(@Nullable Assessment assessment) {
+  static boolean isProven(@Nullable Assessment assessment) {
     return Reporting.DEFAULT.deriveState(assessment, Decision.UNDECIDED) == FindingState.CONFIRMED;
   }
 
@@ -275,8 +265,9 @@ public final class Report {
 
   public List<BlobId> listBlobIds() {
     return Stream.concat(
-            Stream.of(proof.candidate(), proof.proof()),
-            findRecheck().map(pending -> pending.job().candidate()).stream())
+            Stream.concat(Stream.of(proof), occurrences.findUpheldProof().stream())
+                .flatMap(summary -> Stream.of(summary.candidate(), summary.proof())),
+            listRechecks().stream().map(pending -> pending.job().candidate()))
         .toList();
   }
 
@@ -298,7 +289,7 @@ public final class Report {
 
   /** Returns the hashes of proofs that {@link #addProof} would not store. */
   public List<Long> listRedundantProofs() {
-    if (fixed || benign || !hasBundle() || linesHash == null) {
+    if (!isOpen() || isDisputed() || !hasBundle() || linesHash == null) {
       return List.of();
     }
     if (redundantProofs == null
@@ -381,13 +372,9 @@ public final class Report {
     pinnedBuilds = inputs == null ? List.of() : inputs.pinnedBuilds();
   }
 
-  public boolean hasUndecidedRerun() {
-    return undecided;
-  }
-
   /** Whether the last rerun was undecided or benign, under other settings than the given ones. */
   public boolean hasOutdatedSettings(long settingsFingerprint) {
-    return (undecided || benign)
+    return (status.isUndecided() || status.isBenign())
         && rerunSettingsFingerprint != null
         && rerunSettingsFingerprint != settingsFingerprint;
   }
@@ -430,8 +417,7 @@ public final class Report {
    */
   void closePreview(Job endedJob, String reason) {
     if (isOpen() && Objects.equals(previewJobId, endedJob.id())) {
-      benign = true;
-      undecided = true;
+      status = ReportStatus.BENIGN_UNDECIDED;
       rerunNote = "its replay was repeated with another result: " + reason;
     }
   }
@@ -458,6 +444,9 @@ public final class Report {
     return Stream.of(
             rerunNote,
             lateEvidence,
+            isOpen() && isDisputed()
+                ? "production may have repaired or offset the shown occurrence, and another one is being checked"
+                : "",
             isPreview() ? "its values and its bundle follow once a proof is minimized" : "",
             proofLost
                 ? "no controller holds its proof any more, so it has no bundle until it is proven again"
@@ -533,8 +522,11 @@ public final class Report {
   /**
    * Adds a proof on the given builds. It becomes the shown one if it reopens the report, or is
    * greater in strength, then in severity, then in evidence. So no proof demotes a report.
+   *
+   * @param replaces whether the shown occurrence is cleared, so that any proof takes its place
    */
-  void addProof(ProofSummary added, StateCommand.ConfirmJob command, boolean upgraded) {
+  void addProof(
+      ProofSummary added, StateCommand.ConfirmJob command, boolean upgraded, boolean replaces) {
     added.diagnosis().resources().stream()
         .findFirst()
         .ifPresent(key -> addContestedKey(added.witness().signature().patternId(), key));
@@ -544,8 +536,8 @@ public final class Report {
     if (linesHash == null && hasSameBuilds(command)) {
       linesHash = command.proof().linesHash();
     }
-    if (fixed
-        || benign
+    if (replaces
+        || !isOpen()
         || (!hasBundle() && added.getStrength() >= proof.getStrength())
         || (isPreview() && added.witness().equals(proof.witness()))
         || added.equals(proof)
@@ -554,7 +546,9 @@ public final class Report {
       if (!announced && !isProven() && added.isProven()) {
         confirmedAt = added.provenAt();
       }
-      retracted &= !added.isProven();
+      if (added.isProven()) {
+        occurrences.endWithdrawal();
+      }
       announced &= !upgraded || added.diagnosis().severity().compareTo(getSeverity()) <= 0;
       proof = added;
       proofLost = false;
@@ -584,10 +578,13 @@ public final class Report {
     other.contestedKeys.forEach(this::addContestedKey);
   }
 
-  void recordRerun(StateCommand.ConfirmJob rerun) {
+  void recordRerun(StateCommand.ConfirmJob rerun, boolean hasFormat5) {
     linesHash = rerun.proof().linesHash();
     setBuilds(rerun.buildFingerprints(), rerun.inputs());
     markReproduced(rerun.at());
+    if (hasFormat5 && isProven()) {
+      occurrences.endWithdrawal();
+    }
   }
 
   void recordRerun(StateCommand.CompleteJob rerun, boolean upgraded) {
@@ -595,78 +592,147 @@ public final class Report {
     setBuilds(rerun.buildFingerprints(), rerun.inputs());
     Verdict verdict = rerun.verdict();
     if (upgraded) {
-      undecided = verdict instanceof Verdict.Inconclusive;
       rerunSettingsFingerprint =
           rerun.inputs() == null ? null : rerun.inputs().settingsFingerprint();
     }
     if (verdict instanceof Verdict.Inconclusive) {
+      status = upgraded ? status.toUndecided() : status;
       rerunNote =
           "a rerun on the catalog's new build could not decide: " + verdict.describeReason();
     } else if (verdict instanceof Verdict.Benign) {
       markBenign(verdict.describeReason());
     } else {
-      fixed = true;
-      benign &= !upgraded;
+      status = ReportStatus.FIXED;
       rerunNote = "the catalog's new build is free of the harm: " + verdict.describeReason();
     }
   }
 
   void markBenign(String reason) {
-    fixed = false;
-    undecided = false;
-    benign = true;
+    status = ReportStatus.BENIGN;
     rerunNote = reason;
   }
 
+  ReportEvidence getEvidence() {
+    return occurrences;
+  }
+
+  /** Returns the first of {@link #listRechecks}, which is the only one that can be queued. */
   public Optional<Recheck> findRecheck() {
-    return Optional.ofNullable(recheck);
+    return occurrences.findNextRecheck();
   }
 
-  void setRecheck(Recheck replacement) {
-    recheck = replacement;
+  public List<Recheck> listRechecks() {
+    return occurrences.listRechecks();
   }
 
-  void dropRecheck() {
-    recheck = null;
-  }
-
-  /** Returns the job whose candidate is to be replayed, unless it has been queued before. */
-  Optional<Job> markRecheckQueued() {
-    if (recheck == null || recheck.queued()) {
-      return Optional.empty();
-    }
-    recheck = new Recheck(recheck.job(), recheck.readers(), /* queued= */ true);
-    return Optional.of(recheck.job());
-  }
-
+  /** Whether its rechecks have withdrawn this report, and no later proof has reopened it. */
+  @JsonProperty("retracted")
   public boolean isRetracted() {
-    return retracted;
+    return occurrences.getStage() == ReportEvidence.Stage.WITHDRAWN;
   }
 
-  /** Closes this report if it rests on {@code witness}, which production has repaired. */
-  void retractAsRepaired(Witness witness, String reason) {
-    if (restsOn(witness)) {
-      retracted = true;
-      markBenign("the report was withdrawn: " + reason);
+  /** Whether the shown occurrence is cleared, and this rests on others that await a recheck. */
+  public boolean isDisputed() {
+    return occurrences.getStage() == ReportEvidence.Stage.DISPUTED;
+  }
+
+  public boolean isDuplicateEffect() {
+    return proof.diagnosis().harm() == Harm.DUPLICATE_EFFECT;
+  }
+
+  void withdrawAsRepaired(String reason) {
+    occurrences.markWithdrawn();
+    markBenign("the report was withdrawn: " + reason);
+  }
+
+  void withdrawAsOffset(String reason) {
+    withdrawAsAnomaly(assessment -> assessment.markOffset(reason));
+  }
+
+  /** Keeps the outcome key, because the shown runs remain those of the first replay. */
+  void withdrawAsUnproven(Assessment recheck) {
+    withdrawAsAnomaly(
+        shown ->
+            new Assessment(
+                recheck.proofs(),
+                recheck.unwitnessedReason(),
+                recheck.score(),
+                recheck.likely(),
+                shown.outcomeKey(),
+                shown.question()));
+  }
+
+  private void withdrawAsAnomaly(UnaryOperator<Assessment> revision) {
+    if (proof.assessment() != null) {
+      occurrences.markWithdrawn();
+      proof = proof.withAssessment(revision.apply(proof.assessment()));
     }
   }
 
-  /** Makes this report an anomaly if it rests on {@code witness}, which production has offset. */
-  void retractAsOffset(Witness witness, Assessment offset) {
-    if (restsOn(witness) && proof.assessment() != null) {
-      retracted = true;
-      proof =
-          proof.withAssessment(
-              proof.assessment().markOffset(Objects.requireNonNull(offset.unwitnessedReason())));
-    }
+  /** Shows an earlier proof again. Its builds are unknown, so a rerun follows. */
+  void restoreProof(ProofSummary upheld) {
+    proof = upheld;
+    proofLost = false;
+    setBuilds(Map.of(), null);
+    linesHash = null;
+    sharedLength = null;
+    shownLinesHash = null;
   }
 
-  private boolean restsOn(Witness witness) {
+  boolean restsOn(Witness witness) {
     return isProven() && proof.witness().equals(witness);
   }
 
-  boolean isFixed() {
-    return fixed;
+  // The fields of formats 1 to 4. They hold the status, and repeat a part of the occurrences for
+  // the replicas of an earlier release.
+
+  @JsonProperty("fixed")
+  public boolean isFixed() {
+    return status.isFixed();
+  }
+
+  @JsonProperty("benign")
+  boolean isBenign() {
+    return status.isBenign();
+  }
+
+  @JsonProperty("undecided")
+  public boolean hasUndecidedRerun() {
+    return status.isUndecided();
+  }
+
+  @JsonProperty("fixed")
+  void setFixed(boolean fixed) {
+    status = ReportStatus.fromFlags(fixed, isBenign(), hasUndecidedRerun());
+  }
+
+  @JsonProperty("benign")
+  void setBenign(boolean benign) {
+    status = ReportStatus.fromFlags(isFixed(), benign, hasUndecidedRerun());
+  }
+
+  @JsonProperty("undecided")
+  void setUndecided(boolean undecided) {
+    status = ReportStatus.fromFlags(isFixed(), isBenign(), undecided);
+  }
+
+  @JsonProperty("retracted")
+  void setRetracted(boolean retracted) {
+    if (retracted) {
+      occurrences.markWithdrawn();
+    }
+  }
+
+  @JsonProperty("recheck")
+  @Nullable Recheck getRecheck() {
+    return findRecheck().orElse(null);
+  }
+
+  @JsonProperty("recheck")
+  void setRecheck(@Nullable Recheck recheck) {
+    if (recheck != null && findRecheck().isEmpty()) {
+      occurrences.addFirst(recheck);
+    }
   }
 
   void markLateEvidence(String description) {
@@ -686,15 +752,13 @@ public final class Report {
   }
 
   private void markReproduced(Instant at) {
-    rerunNote = fixed ? "reopened after a fix" : "";
-    undecided = false;
+    rerunNote = isFixed() ? "reopened after a fix" : "";
     rerunSettingsFingerprint = null;
-    if (fixed || benign) {
-      fixed = false;
-      benign = false;
+    if (!isOpen()) {
       announced = false;
       confirmedAt = at;
     }
+    status = ReportStatus.OPEN;
   }
 
   private void addProvenKey(String key) {

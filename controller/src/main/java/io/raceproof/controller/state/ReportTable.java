@@ -29,6 +29,7 @@ public final class ReportTable {
 
   private final Map<String, Report> reports = new LinkedHashMap<>();
   private final SortedMap<String, String> reportIdsByCause = new TreeMap<>();
+  private final DeliveryTable deliveries = new DeliveryTable();
   private StateCommand.@Nullable DelayPosts postDelay;
 
   /** Returns the last delay that the receiver of the reports' announcements requested. */
@@ -38,6 +39,17 @@ public final class ReportTable {
 
   void setPostDelay(StateCommand.DelayPosts delay) {
     postDelay = delay;
+  }
+
+  public DeliveryTable getDeliveries() {
+    return deliveries;
+  }
+
+  public boolean isRecheck(Job job) {
+    return job.priority() != Priority.RERUN
+        && reports.values().stream()
+            .flatMap(report -> report.findRecheck().stream())
+            .anyMatch(recheck -> recheck.queued() && recheck.hasWitness(job.witness()));
   }
 
   public Collection<Report> listReports() {
@@ -168,6 +180,7 @@ public final class ReportTable {
 
   void removeReport(Report report) {
     reports.remove(report.getId());
+    deliveries.removeFinding(report.getId());
     reportIdsByCause.values().removeIf(report.getId()::equals);
   }
 

@@ -3,6 +3,7 @@ package io.raceproof.controller.state;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.raceproof.controller.blob.BlobId;
+import io.raceproof.protocol.cluster.Delivery;
 import io.raceproof.protocol.cluster.EmitterProgress;
 import io.raceproof.protocol.cluster.EmitterRegistration;
 import io.raceproof.protocol.cluster.LaterCalls;
@@ -56,6 +57,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = StateCommand.DeleteFinding.class, name = "delete_finding"),
   @JsonSubTypes.Type(value = StateCommand.UpdateLostBlobs.class, name = "update_lost_blobs"),
   @JsonSubTypes.Type(value = StateCommand.SetLinesHash.class, name = "set_lines_hash"),
+  @JsonSubTypes.Type(value = StateCommand.ReplaceDelivery.class, name = "replace_delivery"),
   @JsonSubTypes.Type(value = StateCommand.DelayPosts.class, name = "delay_posts"),
   @JsonSubTypes.Type(value = StateCommand.SaveDecision.class, name = "save_decision"),
   @JsonSubTypes.Type(value = StateCommand.UpdateRechecks.class, name = "update_rechecks"),
@@ -198,6 +200,11 @@ public sealed interface StateCommand {
       this(reportId, false);
     }
   }
+
+  /** Has no effect unless the receiver's delivery is {@code expected}. Needs format 5. */
+  record ReplaceDelivery(
+      String findingId, long urlHash, @Nullable Delivery expected, @Nullable Delivery replacement)
+      implements StateCommand {}
 
   /** The {@code Retry-After} of the webhook's receiver. Version 2 lacks this command. */
   record DelayPosts(long urlHash, Instant at, Duration delay) implements StateCommand {}

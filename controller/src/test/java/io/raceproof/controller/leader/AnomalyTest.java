@@ -50,7 +50,7 @@ class AnomalyTest {
     assertThat(store.getBundle(finding.id()).proof().assessment())
         .isEqualTo(finding.assessment())
         .isNotNull();
-    assertThat(store.listUnannouncedFindings()).isEmpty();
+    assertThat(leader.listPosts()).isEmpty();
     assertThat(leader.getStatus().findings())
         .containsEntry(FindingState.ANOMALY, 1)
         .containsEntry(FindingState.CONFIRMED, 0);
@@ -88,7 +88,7 @@ class AnomalyTest {
       leader.configuration =
           new Configuration(Map.of(), Declarations.NONE, List.of(), reporting, Map.of());
       leader.advanceSeconds(1);
-      assertThat(store.listUnannouncedFindings())
+      assertThat(leader.listPosts())
           .flatExtracting(Finding::resources)
           .containsExactlyInAnyOrderElementsOf(
               List.of("a:1", "b:1", "c:1")
@@ -125,7 +125,7 @@ class AnomalyTest {
     assertThat(leader.getOnlyFinding().confirmedAt()).isEqualTo(leader.now);
 
     leader.replayWitness(createAnomaly(2), predicted);
-    assertThat(store.listUnannouncedFindings())
+    assertThat(leader.listPosts())
         .singleElement()
         .extracting(Finding::assessment)
         .isEqualTo(witnessed);

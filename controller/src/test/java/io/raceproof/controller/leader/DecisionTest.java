@@ -45,17 +45,17 @@ class DecisionTest {
     decisions.decideOutcome(outcomeId, Decision.BUG, "the limit is hard");
 
     Finding report = leader.getOnlyFinding();
-    assertThat(store.listUnannouncedFindings()).containsExactly(report);
+    assertThat(leader.listPosts()).containsExactly(report);
     assertThat(report.confirmedAt()).isEqualTo(leader.now);
     assertThat(report.reason()).contains("the limit is hard");
-    store.markAnnounced(report.id());
+    leader.deliverPosts();
     decisions.decideOutcome(outcomeId, Decision.UNDECIDED, "");
     assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.ANOMALY);
     assertThat(decisions.listDecisions()).isEmpty();
     decisions.decideOutcome(outcomeId, Decision.BUG, "");
     leader.replayWitness(createAnomaly(2), createOutcome("overdrawn", ProofKind.OVERSELL));
     assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.CONFIRMED);
-    assertThat(store.listUnannouncedFindings()).isEmpty();
+    assertThat(leader.listPosts()).isEmpty();
   }
 
   @Test
@@ -63,7 +63,7 @@ class DecisionTest {
     decisions.decideOutcome(outcomeId, Decision.ACCEPTABLE, "");
     leader.replayWitness(createAnomaly(1), createOutcome("overdrawn", ProofKind.OVERSELL));
     assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.BENIGN);
-    assertThat(store.listUnannouncedFindings()).isEmpty();
+    assertThat(leader.listPosts()).isEmpty();
 
     leader.now = leader.now.plusSeconds(60);
     leader.reportWorker(TestLeader.WORKER, 1);

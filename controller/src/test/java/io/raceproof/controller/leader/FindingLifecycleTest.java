@@ -66,16 +66,16 @@ class FindingLifecycleTest {
     FindingStore store = leader.getService(FindingStore.class);
     List<Witness> witnesses = List.of(createAnomaly(1), createAnomaly(2), createAnomaly(3));
     leader.replayWitness(witnesses.get(0), Samples.createVariant(Severity.LOW, "cancel"));
-    store.markAnnounced(leader.getOnlyFinding().id());
+    leader.deliverPosts();
     leader.replayWitness(witnesses.get(1), Samples.createVariant(Severity.HIGH, "charge"));
-    assertThat(store.listUnannouncedFindings()).hasSize(1);
-    store.markAnnounced(leader.getOnlyFinding().id());
+    assertThat(leader.listPosts()).hasSize(1);
+    leader.deliverPosts();
     leader.replayWitness(witnesses.get(2), Samples.createVariant(Severity.HIGH, "refund"));
     leader.replayWitness(createAnomaly(4), Samples.createVariant(Severity.HIGH, "refund"));
 
     Finding report = leader.getOnlyFinding();
     assertThat(report.severity()).isEqualTo(Severity.HIGH);
-    assertThat(store.listUnannouncedFindings()).isEmpty();
+    assertThat(leader.listPosts()).isEmpty();
     assertThat(store.getBundle(report.id()).candidate().witness()).isEqualTo(witnesses.get(1));
     List<Witness> exported = new ArrayList<>();
     for (Finding variant : store.getFinding(report.id()).variants()) {
@@ -267,12 +267,11 @@ class FindingLifecycleTest {
     suppressKeys("stock:*");
     leader.replayWitness(createAnomaly(1), createConfirmed("a"));
     assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.SUPPRESSED);
-    assertThat(leader.getService(FindingStore.class).listUnannouncedFindings()).isEmpty();
+    assertThat(leader.listPosts()).isEmpty();
 
     leader.now = leader.now.plus(Duration.ofDays(1));
 
-    assertThat(leader.getService(FindingStore.class).listUnannouncedFindings())
-        .containsExactly(leader.getOnlyFinding());
+    assertThat(leader.listPosts()).containsExactly(leader.getOnlyFinding());
   }
 
   @Test
@@ -287,8 +286,7 @@ class FindingLifecycleTest {
   @Test
   void newBuildMarksAReportFixedAndARegressionReopensIt() throws IOException {
     leader.replayWitness(createAnomaly(1), createConfirmed("a"));
-    FindingStore store = leader.getService(FindingStore.class);
-    store.markAnnounced(leader.getOnlyFinding().id());
+    leader.deliverPosts();
     leader.advanceSeconds(1);
     assertThat(leader.leaseJob()).isNull();
 
@@ -297,10 +295,10 @@ class FindingLifecycleTest {
     rerunOnBuild(3, REFUTED);
     assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.FIXED);
     assertThat(leader.offerWitness(createAnomaly(1)).accepted()).isTrue();
-    assertThat(store.listUnannouncedFindings()).isEmpty();
+    assertThat(leader.listPosts()).isEmpty();
 
     rerunOnBuild(4, createConfirmed("a"));
-    assertThat(store.listUnannouncedFindings()).containsExactly(leader.getOnlyFinding());
+    assertThat(leader.listPosts()).containsExactly(leader.getOnlyFinding());
   }
 
   @Test
@@ -319,7 +317,7 @@ class FindingLifecycleTest {
     rerunOnBuild(3, new Verdict.Inconclusive("the service did not start", "raise startup_timeout"));
 
     assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.INCONCLUSIVE);
-    assertThat(leader.getService(FindingStore.class).listUnannouncedFindings()).isEmpty();
+    assertThat(leader.listPosts()).isEmpty();
 
     leader.settingsFingerprint++;
     rerunOnBuild(3, createConfirmed("a"));

@@ -59,7 +59,7 @@ class ForeignRecordsTest {
   void jobGetsTheRefundThatTheOtherHistoryFound() throws IOException {
     List<LaterCalls> found =
         List.of(new LaterCalls(1, 0, List.of("POST /refunds"), 0, false, true));
-    foreign.searcher = (candidate, maxStaleness, known, complete) -> found;
+    foreign.searcher = (candidate, known, complete, lossyServices) -> found;
     Witness witness = Samples.createAnomalyAt(1, foreign.now);
     foreign.submitWitness(witness);
     foreign.advanceSeconds(70);

@@ -99,9 +99,8 @@ class Format4UpgradeTest {
 
   @Test
   void earlierReportStaysAReportAndIsNotAnnouncedAgain() throws IOException {
-    FindingStore store = leader.getService(FindingStore.class);
     leader.replayWitness(createAnomaly(1), Samples.createConfirmed("lookup"));
-    store.markAnnounced(leader.getOnlyFinding().id());
+    leader.deliverPosts();
     upgradeFormat();
     leader.configuration =
         new Configuration(Map.of(), Declarations.NONE, List.of(), Reporting.DECLARED, Map.of());
@@ -109,7 +108,7 @@ class Format4UpgradeTest {
     leader.replayWitness(createAnomaly(1), createOutcome("overdrawn"));
     assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.CONFIRMED);
     leader.replayWitness(createAnomaly(1), createOutcome("overdrawn", ProofKind.INVARIANT));
-    assertThat(store.listUnannouncedFindings()).isEmpty();
+    assertThat(leader.listPosts()).isEmpty();
   }
 
   private void upgradeFormat() throws IOException {

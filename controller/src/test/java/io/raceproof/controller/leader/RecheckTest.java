@@ -7,6 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.controller.state.EpochMicros;
 import io.raceproof.controller.state.StateCommand;
+import io.raceproof.protocol.cluster.CollectorHealth;
+import io.raceproof.protocol.cluster.CollectorHeartbeat;
+import io.raceproof.protocol.cluster.CollectorRegistry;
+import io.raceproof.protocol.cluster.CollectorStatus;
 import io.raceproof.protocol.cluster.EmitterRegistration;
 import io.raceproof.protocol.cluster.EmitterRoster;
 import io.raceproof.protocol.cluster.FindingStore;
@@ -15,6 +19,8 @@ import io.raceproof.protocol.cluster.Member;
 import io.raceproof.protocol.cluster.ReaderRegistry;
 import io.raceproof.protocol.cluster.ReplayJob;
 import io.raceproof.protocol.cluster.Role;
+import io.raceproof.protocol.cluster.ServicePatterns;
+import io.raceproof.protocol.cluster.WindowDefect;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.finding.Assessment;
@@ -25,15 +31,19 @@ import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.ConsultedReaders;
 import io.raceproof.protocol.witness.KeyTemplate;
+import io.raceproof.protocol.witness.MissingEvidence;
 import io.raceproof.protocol.witness.ReaderSite;
 import io.raceproof.protocol.witness.Witness;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RecheckTest {
   private static final Assessment DUPLICATE =
@@ -92,7 +102,7 @@ class RecheckTest {
         List.of(new LaterCalls(1, 0, List.of("POST /refunds"), 0, false, true));
     List<Instant> searchTimes = new ArrayList<>();
     leader.searcher =
-        (candidate, maxStaleness, known, complete) -> {
+        (candidate, known, complete, lossyServices) -> {
           searchTimes.add(leader.now);
           return found;
         };
@@ -109,7 +119,7 @@ class RecheckTest {
   @Test
   void queuedWorkflowGetsItsLaterCallsToo() throws IOException {
     List<LaterCalls> found = List.of(new LaterCalls(1, 0, List.of(), 0, false, true));
-    leader.searcher = (candidate, maxStaleness, known, complete) -> found;
+    leader.searcher = (candidate, known, complete, lossyServices) -> found;
     Witness base = Samples.createAnomalyAt(1, leader.now);
     leader.submitWitness(
         new Witness(
@@ -129,7 +139,7 @@ class RecheckTest {
   @Test
   void secondReplayWaitsForTheBatchesOfASilentEmitter() throws IOException {
     leader.searcher =
-        (candidate, maxStaleness, known, complete) ->
+        (candidate, known, complete, lossyServices) ->
             List.of(new LaterCalls(1, 0, List.of(), 0, false, complete));
     Origin refunder = new Origin(7, "refunder", "refunder-0", "build-1");
     leader.submitCommand(
@@ -145,6 +155,131 @@ class RecheckTest {
     leader.getService(EmitterRoster.class).retireEmitter("refunder-0");
 
     assertThat(leaseAfter(2).laterCalls()).singleElement().matches(LaterCalls::complete);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "false, 10, 11, ANOMALY",
+    "true, -10, -9, CONFIRMED",
+    "true, -400, 11, ANOMALY",
+    "false, -400, 11, CONFIRMED"
+  })
+  void gapLeavesTheRefundUnknownUnlessAnUnrelatedServiceAlwaysHasOne(
+      boolean sharesKey, int fromSecond, int toSecond, FindingState expectedState)
+      throws IOException {
+    leader.searcher =
+        (candidate, known, complete, lossyServices) ->
+            List.of(new LaterCalls(1, 0, List.of(), 0, false, true));
+    long patternId = createAnomaly(sharesKey ? 1 : 2).signature().patternId();
+    leader.submitCommand(
+        new StateCommand.UpdateRoster(
+                List.of(
+                    new EmitterRegistration(
+                        new Origin(7, "refunder", "refunder-0", "build-1"), 0, "")),
+                List.of(),
+                List.of(),
+                List.of(new ServicePatterns("refunder", Set.of(patternId))))
+            .encode());
+    Instant raceAt = leader.now;
+    replayNewWitness(PROVEN);
+    // The collector stops listing the gap before the search is due.
+    for (int second = 0; second < 70; second++) {
+      sendDefects(
+          second < 12 || second > 40
+              ? List.of()
+              : List.of(
+                  new WindowDefect(
+                      new MissingEvidence(MissingEvidence.Cause.GAP, 7, 3, 3, ""),
+                      EpochMicros.of(raceAt.plusSeconds(fromSecond)),
+                      EpochMicros.of(raceAt.plusSeconds(toSecond)),
+                      WindowDefect.Scope.PATTERNS,
+                      Set.of(),
+                      true)));
+      leader.advanceSeconds(1);
+    }
+
+    ReplayJob job = leaseAfter(1);
+    leader.completeJob(
+        job,
+        job.laterCalls().get(0).hasGap()
+            ? Samples.createDuplicateEffect(DUPLICATE.markUnwitnessed(LaterCalls.GAP_REASON))
+            : PROVEN);
+
+    assertThat(leader.getOnlyFinding().state()).isEqualTo(expectedState);
+  }
+
+  @Test
+  void refundOfOneOccurrenceLeavesTheReportOfAnother() throws IOException {
+    replayNewWitness(PROVEN);
+    postFinding(FindingState.CONFIRMED);
+    leader.advanceSeconds(20);
+    Witness unrefunded = Samples.createAnomalyAt(1, leader.now);
+    leader.replayWitness(unrefunded, PROVEN);
+
+    leader.completeJob(leaseAfter(46), OFFSET);
+    assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.CONFIRMED);
+    ReplayJob recheck = leaseAfter(21);
+    assertThat(recheck.reportedProofs()).isEmpty();
+    leader.completeJob(recheck, PROVEN);
+
+    Finding report = leader.getOnlyFinding();
+    assertThat(report.reason()).isEqualTo("a replay reproduced the harm");
+    assertThat(leader.getService(FindingStore.class).getBundle(report.id()).candidate().witness())
+        .isEqualTo(unrefunded);
+    assertThat(listPosts()).isEmpty();
+  }
+
+  @Test
+  void seriesOfRefundedDuplicatesDoesNotPostponeTheWithdrawal() throws IOException {
+    replayNewWitness(PROVEN);
+    for (int count = 0; count < 5; count++) {
+      ReplayJob recheck = leaseAfter(count == 0 ? 40 : 27);
+      if (recheck != null) {
+        leader.completeJob(recheck, OFFSET);
+      }
+      replayNewWitness(PROVEN);
+    }
+
+    assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.ANOMALY);
+  }
+
+  @Test
+  void recheckRunsOnTheDeployedBuildAndFindsARefundWithoutAReplay() throws IOException {
+    leader.searcher =
+        (candidate, known, complete, lossyServices) ->
+            List.of(
+                new LaterCalls(1, 0, List.of(), 0, false, false),
+                new LaterCalls(2, 0, List.of("POST /refunds"), 0, false, false));
+    replayNewWitness(PROVEN);
+    Origin successor = new Origin(7, Samples.SERVICE, "pod-2", "build-2");
+    leader.submitCommand(
+        new StateCommand.UpdateRoster(
+                List.of(new EmitterRegistration(successor, EpochMicros.of(leader.now), "")),
+                List.of(),
+                List.of(),
+                List.of())
+            .encode());
+
+    ReplayJob recheck = leaseAfter(66);
+    leader.completeJob(recheck, new Verdict.Inconclusive("the build does not start", "repair it"));
+
+    assertThat(recheck.deployedDigests()).containsEntry(Samples.SERVICE, "build-2");
+    assertThat(leader.getOnlyFinding().reason()).contains("withdrawn", "POST /refunds");
+  }
+
+  @Test
+  void format4WithdrawsAReportByItsShownOccurrenceAlone() throws IOException {
+    leader.state.resetState();
+    leader.submitCommand(new StateCommand.UpgradeFormat(4, 0).encode());
+    replayNewWitness(PROVEN);
+    postFinding(FindingState.CONFIRMED);
+    replayNewWitness(PROVEN);
+
+    leader.completeJob(leaseAfter(66), OFFSET);
+
+    postFinding(FindingState.ANOMALY);
+    assertThat(leader.log)
+        .noneMatch(command -> new String(command, StandardCharsets.UTF_8).contains("delivery"));
   }
 
   @Test
@@ -208,6 +343,29 @@ class RecheckTest {
     assertThat(leader.state.listBlobIds()).hasSize(2);
   }
 
+  private void sendDefects(List<WindowDefect> defects) throws IOException {
+    leader
+        .getService(CollectorRegistry.class)
+        .sendHeartbeat(
+            new CollectorHeartbeat(
+                new Member("collector", 1, Set.of(Role.COLLECTOR), "host", "http://host", "host:1"),
+                0,
+                -1,
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                CollectorHealth.NORMAL,
+                new CollectorStatus(
+                    new CollectorStatus.Ingestion(0, 0, 0, 0, 0, 0, false, "", 0, 0L),
+                    new CollectorStatus.Windows(1, 100, 0, List.of()),
+                    List.of(),
+                    Map.of(),
+                    defects,
+                    List.of(),
+                    false)));
+  }
+
   private void replayNewWitness(Verdict verdict) throws IOException {
     leader.reportWorker(TestLeader.WORKER, 1);
     leader.replayWitness(Samples.createAnomalyAt(1, leader.now), verdict);
@@ -220,12 +378,12 @@ class RecheckTest {
   }
 
   private List<Finding> listPosts() throws IOException {
-    return leader.getService(FindingStore.class).listUnannouncedFindings();
+    return leader.listPosts();
   }
 
   private void postFinding(FindingState expectedState) throws IOException {
     assertThat(listPosts()).extracting(Finding::state).containsExactly(expectedState);
-    leader.getService(FindingStore.class).markAnnounced(leader.getOnlyFinding().id());
+    leader.deliverPosts();
     assertThat(listPosts()).isEmpty();
   }
 }

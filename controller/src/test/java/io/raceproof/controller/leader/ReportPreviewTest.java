@@ -41,7 +41,7 @@ class ReportPreviewTest {
     assertThat(store.getFinding(preview.id()).minimizing()).isTrue();
     assertThatThrownBy(() -> store.getBundle(preview.id()))
         .hasMessageContaining("running replay ends");
-    assertThat(store.listUnannouncedFindings()).isEmpty();
+    assertThat(leader.listPosts()).isEmpty();
 
     leader.advanceSeconds(3);
     leader.completeJob(job, PROOF);
@@ -53,7 +53,7 @@ class ReportPreviewTest {
     assertThat(store.getFinding(report.id()).minimizing()).isFalse();
     assertThat(store.getFinding(report.id()).variants()).isEmpty();
     assertThat(store.getBundle(report.id()).proof()).isEqualTo(PROOF.proof());
-    assertThat(store.listUnannouncedFindings()).hasSize(1);
+    assertThat(leader.listPosts()).hasSize(1);
   }
 
   @Test
@@ -79,8 +79,8 @@ class ReportPreviewTest {
     assertThat(store.getFinding(id).minimizing()).isFalse();
     assertThat(store.getFinding(id).proof()).isNull();
     assertThatThrownBy(() -> store.getBundle(id)).hasMessageContaining("minimized proof");
-    assertThat(store.listUnannouncedFindings()).hasSize(1);
-    assertThat(Json.MAPPER.writeValueAsString(store.listUnannouncedFindings()))
+    assertThat(leader.listPosts()).hasSize(1);
+    assertThat(Json.MAPPER.writeValueAsString(leader.listPosts()))
         .doesNotContain(PROOF.proof().diagnosis().summary());
 
     leader.replayWitness(createAnomaly(2), PROOF);
@@ -115,12 +115,12 @@ class ReportPreviewTest {
     assertThat(store.getFinding(id).minimizing()).isFalse();
     assertThat(store.getFinding(id).finding().state()).isEqualTo(FindingState.INCONCLUSIVE);
     assertThat(store.getFinding(id).finding().reason()).contains("no harm");
-    assertThat(store.listUnannouncedFindings()).isEmpty();
+    assertThat(leader.listPosts()).isEmpty();
 
     leader.replayWitness(createAnomaly(2), PROOF);
 
     assertThat(getOnlyReport().id()).isEqualTo(id);
-    assertThat(store.listUnannouncedFindings()).hasSize(1);
+    assertThat(leader.listPosts()).hasSize(1);
 
     assertThat(store.getBundle(id).proof()).isEqualTo(PROOF.proof());
   }

@@ -19,10 +19,14 @@ import io.raceproof.protocol.cluster.ReplayJob;
 import io.raceproof.protocol.cluster.ReplayQueue;
 import io.raceproof.protocol.cluster.Role;
 import io.raceproof.protocol.cluster.StatusSource;
+import io.raceproof.protocol.cluster.WebhookPost;
+import io.raceproof.protocol.cluster.WebhookRoute;
+import io.raceproof.protocol.cluster.WebhookState;
 import io.raceproof.protocol.cluster.WitnessOffer;
 import io.raceproof.protocol.config.Configuration;
 import io.raceproof.protocol.finding.Finding;
 import io.raceproof.protocol.finding.FindingQuery;
+import io.raceproof.protocol.finding.Severity;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.status.ClusterStatus;
 import io.raceproof.protocol.witness.Candidate;
@@ -43,6 +47,7 @@ import java.util.Set;
  */
 final class TestLeader implements Consensus {
   static final String WORKER = "worker";
+  static final WebhookRoute ROUTE = new WebhookRoute(1, Severity.LOW, List.of());
 
   final List<byte[]> log = new ArrayList<>();
   final InMemoryBlobStore blobs = new InMemoryBlobStore();
@@ -58,7 +63,7 @@ final class TestLeader implements Consensus {
   Integer sharedLength;
   Map<String, Long> otherFingerprints = Map.of();
   ConsultedReaders readers = ConsultedReaders.NONE;
-  LaterCallService.Searcher searcher = (candidate, maxStaleness, known, complete) -> List.of();
+  LaterCallService.Searcher searcher = (candidate, known, complete, lossyServices) -> List.of();
   private LeaderServices services;
 
   TestLeader() {
@@ -172,6 +177,32 @@ final class TestLeader implements Consensus {
   Finding getOnlyFinding() throws IOException {
     assertThat(listFindings()).hasSize(1);
     return listFindings().get(0);
+  }
+
+  /** Returns the findings of the posts that the receiver {@link #ROUTE} lacks. */
+  List<Finding> listPosts() throws IOException {
+    return getService(WebhookState.class).listDuePosts(List.of(ROUTE)).stream()
+        .map(WebhookPost::finding)
+        .toList();
+  }
+
+  /** Delivers the posts that the receiver {@link #ROUTE} lacks. */
+  void deliverPosts() throws IOException {
+    for (WebhookPost post : getService(WebhookState.class).listDuePosts(List.of(ROUTE))) {
+      deliverPost(post);
+    }
+    assertThat(listPosts()).isEmpty();
+  }
+
+  void deliverPost(WebhookPost post) throws IOException {
+    assertThat(
+            getService(WebhookState.class)
+                .replaceDelivery(
+                    post.finding().id(),
+                    post.urlHash(),
+                    post.previous(),
+                    post.delivery().withAcceptance()))
+        .isTrue();
   }
 
   ClusterStatus getStatus() throws IOException {

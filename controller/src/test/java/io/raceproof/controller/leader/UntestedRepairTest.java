@@ -40,7 +40,7 @@ class UntestedRepairTest {
 
     leader.replayWitness(createAnomaly(2), UNTESTED);
     assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.ANOMALY);
-    assertThat(store.listUnannouncedFindings()).isEmpty();
+    assertThat(leader.listPosts()).isEmpty();
 
     leader.replayWitness(createAnomaly(3), LASTING);
     assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.CONFIRMED);

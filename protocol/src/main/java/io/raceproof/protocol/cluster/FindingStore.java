@@ -1,12 +1,10 @@
 package io.raceproof.protocol.cluster;
 
 import io.raceproof.protocol.finding.Bundle;
-import io.raceproof.protocol.finding.Finding;
 import io.raceproof.protocol.finding.FindingDetail;
 import io.raceproof.protocol.finding.FindingPage;
 import io.raceproof.protocol.finding.FindingQuery;
 import java.io.IOException;
-import java.util.List;
 
 /** The controller's interface for findings. Calls block and may be retried. */
 public interface FindingStore {
@@ -32,12 +30,4 @@ public interface FindingStore {
    * if it has none.
    */
   void retryFinding(String id) throws IOException;
-
-  /**
-   * Returns the confirmed findings that {@link #markAnnounced} has not been called for, and in
-   * another state those that were withdrawn after that call.
-   */
-  List<Finding> listUnannouncedFindings() throws IOException;
-
-  void markAnnounced(String id) throws IOException;
 }

@@ -11,8 +11,8 @@ import java.util.Optional;
  * @param routeHash equal for calls that may be duplicates of each other
  * @param routes of the later calls that name one of those ids, sorted
  * @param searchedMicros the batches that collectors received before this time have been searched
- * @param hasGap whether some had been deleted before their search, so that {@code routes} may lack
- *     one
+ * @param hasGap whether some were deleted or lost before their search, or a possible caller has
+ *     omitted events, so that {@code routes} may lack one
  * @param complete whether no further batch can add a route
  */
 public record LaterCalls(
@@ -22,6 +22,13 @@ public record LaterCalls(
     long searchedMicros,
     boolean hasGap,
     boolean complete) {
+  public static final String GAP_REASON =
+      "a later call may have offset one of the effects, and the collectors no longer hold or never received the calls of that time; the next occurrence will show it";
+
+  public static String describeOffset(String route) {
+    return "production went on to call " + route + " for only one of the effects";
+  }
+
   /** Finds a route that has followed only some of {@code results}, as a refund does. */
   public static Optional<String> findOffsettingRoute(List<LaterCalls> results) {
     return results.stream()
@@ -29,5 +36,9 @@ public record LaterCalls(
         .filter(route -> !results.stream().allMatch(calls -> calls.routes.contains(route)))
         .sorted()
         .findFirst();
+  }
+
+  public LaterCalls withGap() {
+    return new LaterCalls(callId, routeHash, routes, searchedMicros, /* hasGap= */ true, complete);
   }
 }

@@ -7,9 +7,11 @@ import java.util.List;
 
 /** The collectors' interface for sandbox workers. Calls block. */
 public interface OperationSource {
+  int MAX_EVENT_COUNT = 4;
+
   /**
-   * Returns the few retained events that match {@code query} and are nearest to {@code nearMicros}.
-   * A query that covers all emitters returns only earlier events.
+   * Returns up to {@link #MAX_EVENT_COUNT} retained events that match {@code query} and are nearest
+   * to {@code nearMicros}. A query that covers all emitters returns only earlier events.
    */
   List<Event> findOperations(OperationQuery query, long nearMicros) throws IOException;
 

@@ -10,6 +10,7 @@ import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.http.RecordedRequest;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,12 @@ public record OperationQuery(
    * high bits, and the hash of an id in the others.
    */
   private static final long ALL_CALLERS = 4;
+
+  /**
+   * As {@link #ALL_WRITERS}. The target hash has the hash of a service's name in its high bits, and
+   * that of a request's id or of a call's target in the others.
+   */
+  private static final long SERVICE_EXCHANGES = 5;
 
   private static final Pattern WORD = Pattern.compile("[\\w-]++");
 
@@ -84,6 +91,29 @@ public record OperationQuery(
         null);
   }
 
+  /**
+   * Selects the requests since {@code fromMicros}, other than GET, that {@code service} has served
+   * and that carry {@code id}. Their callers record neither their bodies nor an index entry.
+   */
+  public static OperationQuery ofRequestsWithId(String service, String id, long fromMicros) {
+    return new OperationQuery(
+        SERVICE_EXCHANGES, hashService(service) | hashId(id), fromMicros, null);
+  }
+
+  /** Selects the calls by {@code service} to the target of {@code effect}, other than GET. */
+  public static OperationQuery ofCallsToTarget(String service, Event effect) {
+    return new OperationQuery(SERVICE_EXCHANGES, hashService(service) | hashTarget(effect));
+  }
+
+  /** Whether this query needs every batch of the emitters that {@link #matchesService}. */
+  public boolean coversService() {
+    return emitterId == SERVICE_EXCHANGES;
+  }
+
+  public boolean matchesService(Origin origin) {
+    return hashService(origin.service()) == (targetHash & LinkIds.CALLEE_MASK);
+  }
+
   /** Returns the id under which emitters index the batches that this query needs, if they do. */
   public OptionalLong findIndexedId() {
     return emitterId == ALL_CALLERS
@@ -91,14 +121,30 @@ public record OperationQuery(
         : OptionalLong.empty();
   }
 
-  private boolean carriesId(Event call) {
-    long calleeId = LinkIds.hashCallee(call);
-    return calleeId == (targetHash & LinkIds.CALLEE_MASK)
-        && LinkIds.findRequest(call).filter(request -> !request.method().equals("GET")).stream()
-            .flatMap(
-                request ->
-                    WORD.matcher(request.uri() + " " + request.body().content().toUtf8()).results())
-            .anyMatch(word -> (calleeId | hashId(word.group())) == targetHash);
+  private boolean carriesId(Event exchange) {
+    return findRequestUnlessGet(exchange).stream()
+        .flatMap(
+            request ->
+                WORD.matcher(request.uri() + " " + request.body().content().toUtf8()).results())
+        .anyMatch(word -> hashId(word.group()) == (targetHash & ~LinkIds.CALLEE_MASK));
+  }
+
+  private boolean callsTarget(Event event) {
+    return event.kind() == EventKind.CALL
+        && hashTarget(event) == (targetHash & ~LinkIds.CALLEE_MASK)
+        && findRequestUnlessGet(event).isPresent();
+  }
+
+  private static Optional<RecordedRequest> findRequestUnlessGet(Event exchange) {
+    return LinkIds.findRequest(exchange).filter(request -> !request.method().equals("GET"));
+  }
+
+  private static long hashService(String service) {
+    return Hashing.mixBits(Hashing.hashText(service)) & LinkIds.CALLEE_MASK;
+  }
+
+  private static long hashTarget(Event call) {
+    return hashId("target " + call.operation().target());
   }
 
   private static long hashId(String id) {
@@ -130,15 +176,23 @@ public record OperationQuery(
         || emitterId == ALL_WRITERS
         || emitterId == TABLE_WRITERS
         || emitterId == UNMODELED_WRITERS
-        || emitterId == ALL_CALLERS;
+        || emitterId == ALL_CALLERS
+        || emitterId == SERVICE_EXCHANGES;
   }
 
   public boolean matches(Event event) {
+    // A request without a reply may have taken effect.
+    if (emitterId == ALL_CALLERS) {
+      return event.kind() == EventKind.CALL
+          && LinkIds.hashCallee(event) == (targetHash & LinkIds.CALLEE_MASK)
+          && carriesId(event);
+    }
+    if (emitterId == SERVICE_EXCHANGES) {
+      return matchesService(event.origin())
+          && (event.kind() == EventKind.ENTRY ? carriesId(event) : callsTarget(event));
+    }
     if (event.operation().completion() != Completion.REPLIED) {
       return false;
-    }
-    if (emitterId == ALL_CALLERS) {
-      return event.kind() == EventKind.CALL && carriesId(event);
     }
     if (emitterId == UNMODELED_WRITERS) {
       Operation operation = event.operation();

@@ -3,31 +3,42 @@ package io.raceproof.replay.worker;
 import io.raceproof.protocol.cluster.LaterCalls;
 import io.raceproof.protocol.cluster.OperationSource;
 import io.raceproof.protocol.codec.Hashing;
+import io.raceproof.protocol.config.Declarations;
+import io.raceproof.protocol.config.Dependency;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.LinkIds;
+import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.OperationQuery;
 import io.raceproof.replay.plan.Events;
 import io.raceproof.replay.plan.OutsideCauses;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
- * Searches the collectors' logs for the calls within {@code maxStaleness} that name an id from the
+ * Searches the collectors' logs for the calls within {@code max_staleness} that name an id from the
  * reply to one of a candidate's outside calls. Each search continues the previous one.
  */
 public record LaterCallSearch(
-    OperationSource operations, Candidate candidate, Duration maxStaleness) {
+    OperationSource operations, Candidate candidate, Declarations declarations) {
   /** Each id costs a lookup. */
   private static final int MAX_ID_COUNT = 3;
 
   private static final int MAX_CALL_COUNT = 16;
+
+  private static final int MAX_PAGE_COUNT = 8;
+
+  /** Each service costs a lookup. If more have omitted events, one is assumed to be a caller. */
+  private static final int MAX_SERVICE_COUNT = 16;
 
   /** Lists the outside calls that a replay may find to be duplicates of each other. */
   public List<Event> listPossibleDuplicates() {
@@ -35,16 +46,38 @@ public record LaterCallSearch(
         candidate.traces().stream()
             .flatMap(trace -> trace.events().stream())
             .filter(event -> event.kind() == EventKind.CALL && Events.isHttpExchange(event))
-            .filter(call -> LinkIds.findUnansweredRequest(call).isPresent())
+            .filter(
+                call ->
+                    LinkIds.findUnansweredRequest(call).isPresent()
+                        || Events.findDependencyKind(call, declarations) == Dependency.Kind.EFFECT)
             .filter(call -> !OutsideCauses.listReplyIds(call).isEmpty())
             .toList();
     return calls.size() < 2 ? List.of() : calls.stream().limit(MAX_CALL_COUNT).toList();
   }
 
   /**
+   * Whether the logs show that one of {@code services} calls the target of a possible duplicate.
+   */
+  public boolean hasCaller(Collection<String> services) throws IOException {
+    if (services.size() > MAX_SERVICE_COUNT) {
+      return true;
+    }
+    Set<OperationQuery> queries = new LinkedHashSet<>();
+    for (Event call : listPossibleDuplicates()) {
+      services.forEach(service -> queries.add(OperationQuery.ofCallsToTarget(service, call)));
+    }
+    for (OperationQuery query : queries) {
+      if (!operations.findOperations(query, operations.readLogRange().nowMicros()).isEmpty()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
    * Returns one result for each of {@code calls}.
    *
-   * @param complete whether every batch up to the end of {@code maxStaleness} has arrived
+   * @param complete whether every batch up to the end of {@code max_staleness} has arrived
    */
   public List<LaterCalls> searchCalls(List<Event> calls, List<LaterCalls> known, boolean complete)
       throws IOException {
@@ -76,19 +109,29 @@ public record LaterCallSearch(
       return previous;
     }
     long deadlineMicros =
-        candidate.witness().endMicros() + TimeUnit.MICROSECONDS.convert(maxStaleness);
+        candidate.witness().endMicros()
+            + TimeUnit.MICROSECONDS.convert(declarations.maxStaleness());
     long searchedMicros = operations.readLogRange().nowMicros();
     Set<String> routes = new TreeSet<>(previous.routes());
+    boolean truncated = false;
     for (String id : ids) {
-      operations.findOperations(OperationQuery.ofCallsWithId(call, id), deadlineMicros).stream()
+      List<Event> found = new ArrayList<>();
+      for (OperationQuery query : listQueries(call, id)) {
+        truncated |= !readAllPages(query, deadlineMicros, found);
+      }
+      found.stream()
           .filter(later -> Events.BY_START.compare(call, later) < 0)
+          .map(later -> redirectTo(call, later))
+          .filter(later -> !Events.isReadingCall(later, declarations))
           .map(later -> Events.describeRoute(later).replace(id, "{}"))
           .forEach(routes::add);
     }
     // A log may delete batches during the lookups.
     boolean missedBatches =
-        previous.searchedMicros() < deadlineMicros
-            && previous.searchedMicros() <= operations.readLogRange().deletedThroughMicros();
+        truncated
+            || (previous.searchedMicros() < deadlineMicros
+                && previous.searchedMicros() <= operations.readLogRange().deletedThroughMicros())
+            || (previous.searchedMicros() == call.position().startMicros() && !isLogged(call));
     return new LaterCalls(
         previous.callId(),
         previous.routeHash(),
@@ -96,5 +139,57 @@ public record LaterCallSearch(
         searchedMicros,
         previous.hasGap() || missedBatches,
         complete);
+  }
+
+  private List<OperationQuery> listQueries(Event call, String id) {
+    Stream<OperationQuery> atCallee =
+        candidate
+            .findTrace(call.position().traceId())
+            .flatMap(trace -> trace.findEvent(call.getPath().appendStep(0)))
+            .filter(entry -> entry.kind() == EventKind.ENTRY)
+            .map(
+                entry ->
+                    OperationQuery.ofRequestsWithId(
+                        entry.origin().service(), id, call.position().startMicros()))
+            .stream();
+    return Stream.concat(Stream.of(OperationQuery.ofCallsWithId(call, id)), atCallee).toList();
+  }
+
+  /** Adds the matches before {@code beforeMicros} to {@code found}. Returns false if too many. */
+  private boolean readAllPages(OperationQuery query, long beforeMicros, List<Event> found)
+      throws IOException {
+    long pageEndMicros = beforeMicros;
+    for (int count = 0; count < MAX_PAGE_COUNT; count++) {
+      List<Event> page = operations.findOperations(query, pageEndMicros);
+      found.addAll(page);
+      if (page.size() < OperationSource.MAX_EVENT_COUNT) {
+        return true;
+      }
+      pageEndMicros = Collections.min(page, Events.BY_START).position().startMicros();
+    }
+    return false;
+  }
+
+  /** A callee records its own address, while routes and declarations have its caller's. */
+  private static Event redirectTo(Event call, Event exchange) {
+    Operation operation = exchange.operation();
+    return exchange.withOperation(
+        new Operation(
+            operation.protocol(),
+            call.operation().target(),
+            operation.request(),
+            operation.response(),
+            operation.completion()));
+  }
+
+  /**
+   * Whether the logs reach back to {@code call}. Logs that began after a loss of disks have deleted
+   * nothing, so their range claims all of the past.
+   */
+  private boolean isLogged(Event call) throws IOException {
+    return operations
+        .findOperations(OperationQuery.ofCall(call), call.position().endMicros())
+        .stream()
+        .anyMatch(logged -> logged.position().startMicros() <= call.position().endMicros());
   }
 }

@@ -32,16 +32,14 @@ record OffsettingCalls(
       return assessment;
     }
     List<LaterCalls> found =
-        new LaterCallSearch(operations, candidate, certificate.declarations().maxStaleness())
+        new LaterCallSearch(operations, candidate, certificate.declarations())
             .searchCalls(effects, known, /* complete= */ false);
     Optional<String> offset = LaterCalls.findOffsettingRoute(found);
     if (offset.isPresent()) {
-      return assessment.markOffset(
-          "production went on to call " + offset.get() + " for only one of the effects");
+      return assessment.markOffset(LaterCalls.describeOffset(offset.get()));
     }
     return found.stream().anyMatch(LaterCalls::hasGap)
-        ? assessment.markUnwitnessed(
-            "a later call may have offset one of the effects, and the collectors no longer hold the calls of that time; the next occurrence will show it")
+        ? assessment.markUnwitnessed(LaterCalls.GAP_REASON)
         : assessment;
   }
 

@@ -7,7 +7,10 @@ import io.raceproof.protocol.cluster.ExampleSource;
 import io.raceproof.protocol.cluster.LaterCalls;
 import io.raceproof.protocol.cluster.LogRange;
 import io.raceproof.protocol.config.Declarations;
+import io.raceproof.protocol.config.Dependency;
+import io.raceproof.protocol.config.Glob;
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.finding.Assessment;
 import io.raceproof.protocol.finding.Certificate;
@@ -26,6 +29,7 @@ import io.raceproof.protocol.run.RunStep;
 import io.raceproof.protocol.run.StoreState;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.OperationQuery;
+import io.raceproof.replay.plan.Events;
 import io.raceproof.replay.plan.TraceBuilder;
 import java.io.IOException;
 import java.time.Duration;
@@ -40,8 +44,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two requests charge one order, as ch_1001 and ch_1002, and the replay's proof is witnessed. */
 class WitnessLookupTest {
-  private final TraceBuilder first = createCharge(1, "ch_1001");
-  private final TraceBuilder second = createCharge(2, "ch_1002");
+  private final TraceBuilder first = createCharge(11, "ch_1001");
+  private final TraceBuilder second = createCharge(12, "ch_1002");
+  private final List<Event> charges = List.of(first.getLastEvent(), second.getLastEvent());
+  private boolean logsLost;
+  private List<Dependency> dependencies = List.of();
   private final List<Event> loggedCalls = new ArrayList<>();
   private boolean holdersDown;
   private boolean consultsReaders = true;
@@ -67,10 +74,16 @@ class WitnessLookupTest {
 
         @Override
         public List<Event> findOperations(OperationQuery query, long nearMicros) {
+          if (query.equals(OperationQuery.ofCall(charges.get(0)))
+              || query.equals(OperationQuery.ofCall(charges.get(1)))) {
+            return logsLost ? List.of() : charges;
+          }
           return loggedCalls.stream()
               .filter(call -> query.matches(call) && call.position().startMicros() < nearMicros)
               .filter(call -> call.position().startMicros() > getDeletedThroughMicros())
               .filter(call -> call.position().startMicros() <= nowSeconds * 1_000_000)
+              .sorted(Events.BY_START.reversed())
+              .limit(MAX_EVENT_COUNT)
               .toList();
         }
       };
@@ -150,10 +163,72 @@ class WitnessLookupTest {
     assertThat(known).hasSize(2).allMatch(calls -> calls.routes().size() == 1 && !calls.hasGap());
   }
 
+  @Test
+  void logThatLacksTheChargesIsNoEvidenceThatNothingWasRefunded() throws IOException {
+    logsLost = true;
+
+    assertThat(proveCandidate().unwitnessedReason()).isEqualTo(LaterCalls.GAP_REASON);
+  }
+
+  @Test
+  void laterCallsForEachEffectHideNoEarlierRefund() throws IOException {
+    addLoggedCall("/v1/refunds?charge=ch_1002", 1);
+    for (int seconds = 2; seconds < 8; seconds++) {
+      addLoggedCall("/v1/charges/ch_1001/notes", seconds);
+      addLoggedCall("/v1/charges/ch_1002/notes", seconds);
+    }
+
+    assertThat(proveCandidate().unwitnessedReason()).contains("/v1/refunds");
+  }
+
+  @Test
+  void declaredQueryOffsetsNothing() throws IOException {
+    dependencies =
+        List.of(
+            new Dependency(
+                new Glob("POST"),
+                new Glob("*/v1/query"),
+                Dependency.Kind.QUERY,
+                Dependency.IdempotencyKey.DEFAULT,
+                false));
+    addLoggedCall("/v1/query?charge=ch_1002", 1);
+
+    assertThat(proveCandidate().isWitnessed()).isTrue();
+  }
+
+  @Test
+  void refundThatOnlyAWatchedCalleeRecordedOffsetsTheHarm() throws IOException {
+    first.addCallee("ledger", new TraceBuilder(11, 110, 190));
+    second.addCallee("ledger", new TraceBuilder(12, 110, 190));
+    loggedCalls.add(
+        new TraceBuilder(3, 5000, 6000)
+            .setExchange("/v1/refunds?charge=ch_1002", "{}")
+            .getLastEvent()
+            .withOrigin(new Origin(9, "ledger", "", "")));
+
+    assertThat(proveCandidate().unwitnessedReason()).contains("POST outside:80/v1/refunds");
+  }
+
+  @Test
+  void serviceIsACallerOnlyIfTheLogsHaveItsCallToTheTarget() throws IOException {
+    addLoggedCall("/v1/refunds?charge=ch_7", 1);
+    var search =
+        new LaterCallSearch(
+            collectors, TraceBuilder.createCandidate(first, second), createDeclarations());
+
+    assertThat(search.hasCaller(List.of("search"))).isFalse();
+    assertThat(search.hasCaller(List.of("search", "shop"))).isTrue();
+  }
+
+  private Declarations createDeclarations() {
+    return new Declarations(dependencies, List.of(), List.of(), maxStaleness);
+  }
+
   private void searchAt(long seconds, boolean complete) throws IOException {
     nowSeconds = seconds;
     var search =
-        new LaterCallSearch(collectors, TraceBuilder.createCandidate(first, second), maxStaleness);
+        new LaterCallSearch(
+            collectors, TraceBuilder.createCandidate(first, second), createDeclarations());
     known = search.searchCalls(search.listPossibleDuplicates(), known, complete);
   }
 
@@ -191,15 +266,15 @@ class WitnessLookupTest {
         new Run(
             List.of(0, 1),
             List.of(
-                new RunStep(0, "", first.getLastEvent(), RunStep.Execution.RECORDED),
-                new RunStep(1, "", second.getLastEvent(), RunStep.Execution.RECORDED)),
+                new RunStep(0, "", charges.get(0), RunStep.Execution.RECORDED),
+                new RunStep(1, "", charges.get(1), RunStep.Execution.RECORDED)),
             empty);
     Map<Integer, Mark> marks = Map.of(0, Mark.NONE, 1, Mark.DUPLICATE_EFFECT);
     return new Proof(
             new Diagnosis(Harm.DUPLICATE_EFFECT, Severity.HIGH, "", List.of(), List.of()),
             null,
             new Certificate(
-                Declarations.NONE,
+                createDeclarations(),
                 empty,
                 List.of(),
                 List.of(),

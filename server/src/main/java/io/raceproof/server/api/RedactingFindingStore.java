@@ -54,11 +54,6 @@ public record RedactingFindingStore(FindingStore store, Supplier<Configuration> 
   }
 
   @Override
-  public List<Finding> listUnannouncedFindings() throws IOException {
-    return maskFindings(store.listUnannouncedFindings());
-  }
-
-  @Override
   public void deleteFinding(String id) throws IOException {
     store.deleteFinding(id);
   }
@@ -71,11 +66,6 @@ public record RedactingFindingStore(FindingStore store, Supplier<Configuration> 
   @Override
   public void retryFinding(String id) throws IOException {
     store.retryFinding(id);
-  }
-
-  @Override
-  public void markAnnounced(String id) throws IOException {
-    store.markAnnounced(id);
   }
 
   private List<Finding> maskFindings(List<Finding> findings) {

@@ -1,5 +1,7 @@
 package io.raceproof.server.config;
 
+import io.raceproof.protocol.cluster.WebhookRoute;
+import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.config.Configuration;
 import io.raceproof.protocol.finding.Severity;
 import java.net.URI;
@@ -28,10 +30,8 @@ public record ServerConfiguration(
       this(url, secret, publicUrl, minSeverity, List.of());
     }
 
-    /** Ignores letter case, as the filter by owner does. */
-    public boolean servesAny(List<String> teams) {
-      return owners.isEmpty()
-          || teams.stream().anyMatch(team -> owners.stream().anyMatch(team::equalsIgnoreCase));
+    public WebhookRoute toRoute() {
+      return new WebhookRoute(Hashing.hashText(url.toString()), minSeverity, owners);
     }
 
     /** Omits the path and the secret, which are both credentials. */

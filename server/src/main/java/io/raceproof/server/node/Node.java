@@ -14,7 +14,7 @@ import io.raceproof.protocol.cluster.CandidateSink;
 import io.raceproof.protocol.cluster.CollectorRegistry;
 import io.raceproof.protocol.cluster.ControllerGroup;
 import io.raceproof.protocol.cluster.EmitterRoster;
-import io.raceproof.protocol.cluster.FindingStore;
+import io.raceproof.protocol.cluster.LaterCalls;
 import io.raceproof.protocol.cluster.Member;
 import io.raceproof.protocol.cluster.NodeRegistry;
 import io.raceproof.protocol.cluster.OperationSource;
@@ -31,7 +31,6 @@ import io.raceproof.replay.worker.LaterCallSearch;
 import io.raceproof.replay.worker.SandboxOptions;
 import io.raceproof.replay.worker.SandboxWorker;
 import io.raceproof.server.api.ApiServer;
-import io.raceproof.server.api.RedactingFindingStore;
 import io.raceproof.server.config.ConfigurationSource;
 import io.raceproof.server.rpc.CollectorClient;
 import io.raceproof.server.rpc.ControlClient;
@@ -49,6 +48,7 @@ import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -199,9 +199,15 @@ public final class Node implements AutoCloseable {
 
   private void startLaterCallSearch(Controller controller, OperationSource collectors) {
     LaterCallService.Searcher searcher =
-        (candidate, maxStaleness, known, complete) -> {
-          var search = new LaterCallSearch(collectors, candidate, maxStaleness);
-          return search.searchCalls(search.listPossibleDuplicates(), known, complete);
+        (candidate, known, complete, lossyServices) -> {
+          var search =
+              new LaterCallSearch(
+                  collectors, candidate, configuration.getConfiguration().declarations());
+          List<LaterCalls> results =
+              search.searchCalls(search.listPossibleDuplicates(), known, complete);
+          return search.hasCaller(lossyServices)
+              ? results.stream().map(LaterCalls::withGap).toList()
+              : results;
         };
     components.push(
         PeriodicTask.start(
@@ -233,9 +239,6 @@ public final class Node implements AutoCloseable {
                 router.routeFindings(
                     configuration.listWebhooks(),
                     new WebhookRouter.Sources(
-                        new RedactingFindingStore(
-                            controller.getService(FindingStore.class),
-                            configuration::getConfiguration),
                         new SharedStatus(controller.getService(StatusSource.class)),
                         configuration.getConfiguration(),
                         controller.getClusterTime()));

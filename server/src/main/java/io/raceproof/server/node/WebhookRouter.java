@@ -1,12 +1,11 @@
 package io.raceproof.server.node;
 
-import io.raceproof.protocol.cluster.FindingStore;
 import io.raceproof.protocol.cluster.StatusSource;
+import io.raceproof.protocol.cluster.WebhookPost;
 import io.raceproof.protocol.cluster.WebhookState;
 import io.raceproof.protocol.config.Configuration;
 import io.raceproof.protocol.finding.Finding;
-import io.raceproof.protocol.finding.FindingState;
-import io.raceproof.protocol.finding.Severity;
+import io.raceproof.replay.redact.OutputRedactor;
 import io.raceproof.server.config.ServerConfiguration.Webhook;
 import java.io.IOException;
 import java.net.URI;
@@ -17,19 +16,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Posts each report to the webhooks of its owners, at least once. A report is marked as announced
- * once all of them have accepted it. Each URL is served by its own task, so that one team's
- * unreachable receiver delays no other's. One thread calls it.
+ * Posts each report to the webhooks of its owners, at least once. Each URL is served by its own
+ * task, so that one team's unreachable receiver delays no other's. One thread calls it.
  */
 final class WebhookRouter {
   private static final Logger LOG = LoggerFactory.getLogger(WebhookRouter.class);
@@ -41,29 +36,16 @@ final class WebhookRouter {
   private final Map<URI, Receiver> receivers = new HashMap<>();
 
   /** What the leader provides for one round of posts. */
-  record Sources(
-      FindingStore findings,
-      StatusSource status,
-      Configuration configuration,
-      Instant clusterTime) {}
-
-  /** A finding that changes in one of these is posted again. */
-  private record Version(
-      String id, FindingState state, @Nullable Severity severity, @Nullable Instant confirmedAt) {
-    static Version of(Finding finding) {
-      return new Version(finding.id(), finding.state(), finding.severity(), finding.confirmedAt());
-    }
-  }
+  record Sources(StatusSource status, Configuration configuration, Instant clusterTime) {}
 
   private final class Receiver {
     final WebhookSender sender = new WebhookSender(apiUrl, state, clock);
     final SilenceAnnouncer silences = new SilenceAnnouncer(sender, clock);
-    final Set<Version> accepted = ConcurrentHashMap.newKeySet();
     CompletableFuture<Void> task = CompletableFuture.completedFuture(null);
     String failure = "";
 
     /** {@code routes} share one URL. */
-    void sendPosts(List<Webhook> routes, List<Finding> findings, Sources sources) {
+    void sendPosts(List<Webhook> routes, List<WebhookPost> posts, Sources sources) {
       Webhook webhook = routes.get(0);
       try {
         silences.announceIfDue(
@@ -72,14 +54,16 @@ final class WebhookRouter {
                 routes.stream()
                     .anyMatch(
                         route ->
-                            route.servesAny(sources.configuration.listOwners(List.of(service)))),
+                            route
+                                .toRoute()
+                                .servesAny(sources.configuration.listOwners(List.of(service)))),
             sources.status,
             sources.clusterTime);
       } catch (IOException | RuntimeException e) {
         LOG.warn("Cannot announce silent emitters to {}: {}", webhook, e.toString());
       }
       try {
-        sender.announceFindings(webhook, findings, finding -> accepted.add(Version.of(finding)));
+        sender.sendPosts(webhook, posts);
       } catch (IOException | RuntimeException e) {
         LOG.warn("Cannot announce reports to {}: {}", webhook, e.toString());
       }
@@ -103,7 +87,7 @@ final class WebhookRouter {
     this.executor = executor;
   }
 
-  /** Marks what has been accepted since the previous call, and starts the posts that are due. */
+  /** Starts the posts that are due. */
   void routeFindings(List<Webhook> webhooks, Sources sources) throws IOException {
     Map<URI, List<Webhook>> routesByUrl =
         webhooks.stream()
@@ -117,30 +101,14 @@ final class WebhookRouter {
             .sorted()
             .distinct()
             .collect(Collectors.joining("; ")));
-    Map<Version, Finding> unannounced = new LinkedHashMap<>();
-    for (Finding finding :
-        webhooks.isEmpty() ? List.<Finding>of() : sources.findings.listUnannouncedFindings()) {
-      List<Webhook> targets =
-          webhooks.stream().filter(webhook -> isRouted(finding, webhook)).toList();
-      if (!targets.isEmpty()
-          && targets.stream()
-              .allMatch(
-                  webhook -> getReceiver(webhook.url()).accepted.contains(Version.of(finding)))) {
-        sources.findings.markAnnounced(finding.id());
-      } else {
-        unannounced.put(Version.of(finding), finding);
-      }
-    }
+    List<WebhookPost> posts = listDuePosts(webhooks, sources.configuration);
     routesByUrl.forEach(
         (url, routes) -> {
           Receiver receiver = getReceiver(url);
-          receiver.accepted.retainAll(unannounced.keySet());
           if (receiver.task.isDone()) {
-            List<Finding> due =
-                unannounced.values().stream()
-                    .filter(finding -> !receiver.accepted.contains(Version.of(finding)))
-                    .filter(finding -> routes.stream().anyMatch(route -> isRouted(finding, route)))
-                    .toList();
+            long urlHash = routes.get(0).toRoute().urlHash();
+            List<WebhookPost> due =
+                posts.stream().filter(post -> post.urlHash() == urlHash).toList();
             receiver.task =
                 CompletableFuture.runAsync(
                     () -> receiver.sendPosts(routes, due, sources), executor);
@@ -148,13 +116,23 @@ final class WebhookRouter {
         });
   }
 
-  private Receiver getReceiver(URI url) {
-    return Objects.requireNonNull(receivers.get(url));
+  /** A sandbox of an earlier release may have stored secrets in a finding. */
+  private List<WebhookPost> listDuePosts(List<Webhook> webhooks, Configuration configuration)
+      throws IOException {
+    List<WebhookPost> posts =
+        webhooks.isEmpty()
+            ? List.of()
+            : state.listDuePosts(webhooks.stream().map(Webhook::toRoute).toList());
+    if (posts.isEmpty()) {
+      return posts;
+    }
+    OutputRedactor redactor = OutputRedactor.createForStoredText(configuration.services());
+    return posts.stream()
+        .map(post -> post.withFinding(redactor.maskRecord(post.finding(), Finding.class)))
+        .toList();
   }
 
-  private static boolean isRouted(Finding finding, Webhook webhook) {
-    return finding.severity() != null
-        && finding.severity().compareTo(webhook.minSeverity()) >= 0
-        && webhook.servesAny(finding.owners());
+  private Receiver getReceiver(URI url) {
+    return Objects.requireNonNull(receivers.get(url));
   }
 }

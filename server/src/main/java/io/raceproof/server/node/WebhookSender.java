@@ -2,17 +2,17 @@ package io.raceproof.server.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.raceproof.protocol.cluster.Delivery;
+import io.raceproof.protocol.cluster.WebhookPost;
 import io.raceproof.protocol.cluster.WebhookState;
-import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.finding.Finding;
-import io.raceproof.protocol.finding.FindingState;
-import io.raceproof.protocol.finding.Severity;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.server.config.ServerConfiguration;
 import io.raceproof.server.document.Labels;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
+import java.net.ConnectException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -29,7 +29,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
@@ -69,44 +68,67 @@ final class WebhookSender {
   /** Has no field {@code finding}, so that no receiver takes it for a report. */
   private record WithdrawalPayload(String text, String url, Finding withdrawnFinding) {}
 
+  /** The receiver does not have the post. */
+  private static final class RefusedPostException extends IOException {
+    private static final long serialVersionUID = 1L;
+
+    RefusedPostException(String message) {
+      super(message);
+    }
+  }
+
   WebhookSender(String apiUrl, WebhookState state, InstantSource clock) {
     this.state = state;
     this.apiUrl = apiUrl;
     this.clock = clock;
   }
 
-  void announceFindings(
-      ServerConfiguration.Webhook webhook, List<Finding> findings, Consumer<Finding> onAccepted)
-      throws IOException {
+  void sendPosts(ServerConfiguration.Webhook webhook, List<WebhookPost> posts) throws IOException {
     Set<String> subjects =
-        findings.stream().map(Finding::id).collect(Collectors.toCollection(HashSet::new));
+        posts.stream()
+            .map(post -> post.delivery().id())
+            .collect(Collectors.toCollection(HashSet::new));
     subjects.add(NOTICE_SUBJECT);
     retries.keySet().retainAll(subjects);
     failures.retainSubjects(subjects);
-    for (Finding finding : findings) {
-      Retry retry = retries.get(finding.id());
+    for (WebhookPost post : posts) {
+      Delivery delivery = post.delivery();
+      Retry retry = retries.get(delivery.id());
       if (retry != null && clock.instant().isBefore(retry.dueAt())) {
         continue;
       }
       if (!mayPost(webhook)) {
         return;
       }
+      if (!replaceDelivery(post, post.previous(), delivery)) {
+        continue;
+      }
       try {
-        postFinding(webhook, finding);
-        onAccepted.accept(finding);
+        sendPost(webhook, delivery.id(), delivery.id(), createPayload(webhook, post));
       } catch (IOException e) {
         long delaySeconds =
             retry == null ? 1 : Math.min(MAX_RETRY_SECONDS, 2 * retry.delaySeconds());
         retries.put(
-            finding.id(), new Retry(delaySeconds, clock.instant().plusSeconds(delaySeconds)));
+            delivery.id(), new Retry(delaySeconds, clock.instant().plusSeconds(delaySeconds)));
         LOG.warn(
             "Cannot announce {} to {} ({}); retrying in {} s",
-            finding.id(),
+            post.finding().id(),
             webhook,
             e.toString(),
             delaySeconds);
+        if (e instanceof RefusedPostException || e instanceof ConnectException) {
+          replaceDelivery(post, delivery, post.previous());
+        }
+        continue;
       }
+      replaceDelivery(post, delivery, delivery.withAcceptance());
     }
+  }
+
+  private boolean replaceDelivery(
+      WebhookPost post, @Nullable Delivery expected, @Nullable Delivery replacement)
+      throws IOException {
+    return state.replaceDelivery(post.finding().id(), post.urlHash(), expected, replacement);
   }
 
   /** Returns a failure that is permanent or has lasted, or an empty string. */
@@ -114,29 +136,15 @@ final class WebhookSender {
     return failures.describeFailure(clock.instant());
   }
 
-  private void postFinding(ServerConfiguration.Webhook webhook, Finding finding)
-      throws IOException {
+  private Record createPayload(ServerConfiguration.Webhook webhook, WebhookPost post) {
+    Finding finding = post.finding();
     String url = getBaseUrl(webhook) + "/findings/" + finding.id();
-    long announcementCount = state.countAnnouncements(finding.id());
-    if (finding.state() != FindingState.CONFIRMED) {
-      String text =
-          escapeText("Report withdrawn: " + finding.summary() + "\nReason: " + finding.reason());
-      sendPost(
-          webhook,
-          finding.id(),
-          finding.id() + "@withdrawn-" + announcementCount,
-          new WithdrawalPayload(text + "\n" + url, url, finding));
-      return;
+    if (post.delivery().kind() == Delivery.Kind.REPORT) {
+      return new Payload(formatText(finding, url), url, finding);
     }
-    sendPost(
-        webhook,
-        finding.id(),
-        finding.id()
-            + "@"
-            + finding.confirmedAt()
-            + (finding.severity() == Severity.LOW ? "-low" : "")
-            + (announcementCount == 0 ? "" : "-" + announcementCount),
-        new Payload(formatText(finding, url), url, finding));
+    String text =
+        escapeText("Report withdrawn: " + finding.summary() + "\nReason: " + finding.reason());
+    return new WithdrawalPayload(text + "\n" + url, url, finding);
   }
 
   String getBaseUrl(ServerConfiguration.Webhook webhook) {
@@ -149,7 +157,7 @@ final class WebhookSender {
   }
 
   private static long hashUrl(ServerConfiguration.Webhook webhook) {
-    return Hashing.hashText(webhook.url().toString());
+    return webhook.toRoute().urlHash();
   }
 
   /** Requires {@link #mayPost}. Throws unless the response has a 2xx status. */
@@ -202,7 +210,11 @@ final class WebhookSender {
         state.savePostDelay(hashUrl(webhook), delay);
       }
       if (response.statusCode() / 100 != 2) {
-        throw new IOException("HTTP status " + response.statusCode());
+        String message = "HTTP status " + response.statusCode();
+        // Any other server error may follow the post's processing.
+        throw response.statusCode() < 500 || response.statusCode() == 503
+            ? new RefusedPostException(message)
+            : new IOException(message);
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.raceproof.protocol.cluster.FindingStore;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.StartupCalls;
 import io.raceproof.protocol.event.Trace;
@@ -142,7 +141,7 @@ class ApiServerTest {
     assertThat(sendRequest(node.createRequest(deletion).DELETE()).statusCode()).isEqualTo(204);
     node.close();
     node = new TestNode(directory, null);
-    node.seeder.store.listUnannouncedFindings();
+    node.seeder.listUnannouncedFindings();
 
     assertThat(sendRequest(node.createRequest(deletion).DELETE()).statusCode()).isEqualTo(204);
     assertError(node.createRequest(path + "?request_id=second").DELETE(), 404, "no finding");
@@ -291,8 +290,7 @@ class ApiServerTest {
           "suppressions: [{keys: 'stock:*', reason: known}]\nwebhook: {secret: key, url: '"
               + receiver.url
               + "/hook'}");
-      FindingStore store = node.seeder.store;
-      await().atMost(TestNode.TIMEOUT).until(() -> store.listUnannouncedFindings().isEmpty());
+      await().atMost(TestNode.TIMEOUT).until(() -> node.seeder.listUnannouncedFindings().isEmpty());
     }
 
     assertThat(deliveries).hasSize(2);
@@ -328,7 +326,7 @@ class ApiServerTest {
         sendRequest(createPost("/api/v1/configuration/reload", ""));
         await()
             .atMost(TestNode.TIMEOUT)
-            .until(() -> node.seeder.store.listUnannouncedFindings().isEmpty());
+            .until(() -> node.seeder.listUnannouncedFindings().isEmpty());
       }
     }
 

@@ -120,15 +120,11 @@ class DecisionRoutesTest {
             })) {
       Files.writeString(node.configurationFile, "webhook: {url: '" + receiver.url + "'}");
       node.seeder.addReport("stock:7");
-      await()
-          .atMost(TestNode.TIMEOUT)
-          .until(() -> node.seeder.store.listUnannouncedFindings().isEmpty());
+      await().atMost(TestNode.TIMEOUT).until(() -> node.seeder.listUnannouncedFindings().isEmpty());
       assertThat(postedIds).containsExactly("stock:7");
 
       putDecision("{\"decision\": \"bug\"}");
-      await()
-          .atMost(TestNode.TIMEOUT)
-          .until(() -> node.seeder.store.listUnannouncedFindings().isEmpty());
+      await().atMost(TestNode.TIMEOUT).until(() -> node.seeder.listUnannouncedFindings().isEmpty());
       assertThat(postedIds).containsExactly("stock:7", "seats:1");
     }
   }

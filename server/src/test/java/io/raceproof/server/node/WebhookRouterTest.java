@@ -71,7 +71,7 @@ class WebhookRouterTest {
           .atMost(TestNode.TIMEOUT)
           .untilAsserted(
               () ->
-                  assertThat(node.seeder.store.listUnannouncedFindings())
+                  assertThat(node.seeder.listUnannouncedFindings())
                       .flatMap(Finding::resources)
                       .containsExactly("unowned:1"));
       assertThat(posts)

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.raceproof.protocol.cluster.FindingStore;
+import io.raceproof.protocol.cluster.Delivery;
+import io.raceproof.protocol.cluster.WebhookPost;
+import io.raceproof.protocol.cluster.WebhookRoute;
+import io.raceproof.protocol.cluster.WebhookState;
 import io.raceproof.protocol.config.Configuration;
 import io.raceproof.protocol.finding.Finding;
 import io.raceproof.protocol.finding.FindingState;
@@ -23,6 +26,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -60,7 +64,7 @@ class WebhookSenderTest {
       node.seeder.addReport("stock:1");
       var webhook = new ServerConfiguration.Webhook(URI.create(receiver.url), "", "", Severity.LOW);
       var state =
-          new EmptyWebhookState() {
+          new UndelayedState(node) {
             @Override
             public void setPostFailure(String description) {
               failure.set(description);
@@ -113,7 +117,9 @@ class WebhookSenderTest {
         SampleReports.createDetail("stock:1")
             .finding()
             .withState(FindingState.BENIGN, "a job repairs it");
-    List<Finding> accepted = new ArrayList<>();
+    Delivery delivery =
+        new Delivery(Delivery.Kind.WITHDRAWAL, "id", 1, Severity.LOW, new TreeMap<>(), false);
+    List<Delivery> stored = new ArrayList<>();
     AtomicReference<JsonNode> body = new AtomicReference<>();
     try (StubServer receiver =
         new StubServer(
@@ -121,11 +127,18 @@ class WebhookSenderTest {
               body.set(Json.MAPPER.readTree(exchange.getRequestBody()));
               exchange.sendResponseHeaders(204, -1);
             })) {
-      new WebhookSender("http://node", new EmptyWebhookState(), () -> START)
-          .announceFindings(
+      var state =
+          new EmptyWebhookState() {
+            @Override
+            public boolean replaceDelivery(
+                String findingId, long urlHash, Delivery expected, Delivery replacement) {
+              return stored.add(replacement);
+            }
+          };
+      new WebhookSender("http://node", state, () -> START)
+          .sendPosts(
               new ServerConfiguration.Webhook(URI.create(receiver.url), "", "", Severity.LOW),
-              List.of(withdrawn),
-              accepted::add);
+              List.of(new WebhookPost(0, withdrawn, null, delivery)));
     }
 
     assertThat(body.get().get("text").asText())
@@ -133,7 +146,7 @@ class WebhookSenderTest {
         .contains("a job repairs it");
     assertThat(body.get().has("finding")).isFalse();
     assertThat(body.get().at("/withdrawn_finding/id").asText()).isEqualTo(withdrawn.id());
-    assertThat(accepted).containsExactly(withdrawn);
+    assertThat(stored).containsExactly(delivery, delivery.withAcceptance());
   }
 
   @Test
@@ -151,12 +164,11 @@ class WebhookSenderTest {
       node.seeder.addReport("stock:1");
       var webhook = new ServerConfiguration.Webhook(URI.create(receiver.url), "", "", Severity.LOW);
 
-      List<Finding> findings = node.seeder.store.listUnannouncedFindings();
-      new WebhookSender(node.url, node.seeder.webhookState, () -> START)
-          .announceFindings(webhook, findings, finding -> {});
+      List<WebhookPost> posts = node.seeder.webhookState.listDuePosts(List.of(webhook.toRoute()));
+      new WebhookSender(node.url, node.seeder.webhookState, () -> START).sendPosts(webhook, posts);
       WebhookSender successor =
           new WebhookSender(node.url, node.seeder.webhookState, () -> START.plusSeconds(5));
-      successor.announceFindings(webhook, findings, finding -> {});
+      successor.sendPosts(webhook, posts);
 
       assertThat(postCount).hasValue(1);
       URI otherUrl = URI.create(receiver.url + "/other");
@@ -185,12 +197,11 @@ class WebhookSenderTest {
       for (String key : List.of("stock:1", "cart:1", "wallet:1")) {
         node.seeder.addReport(key);
       }
-      FindingStore store = node.seeder.store;
       var webhook = new ServerConfiguration.Webhook(URI.create(receiver.url), "", "", Severity.LOW);
       WebhookRouter router =
           new WebhookRouter(
               node.url,
-              new EmptyWebhookState(),
+              new UndelayedState(node),
               () -> START.plusMillis(elapsedMillis.get()),
               Runnable::run);
 
@@ -200,7 +211,28 @@ class WebhookSenderTest {
 
       assertThat(postMillis)
           .containsExactly(0L, 1000L, expectedResumeMillis, expectedResumeMillis + 1000);
-      assertThat(store.listUnannouncedFindings()).isEmpty();
+      assertThat(node.seeder.listUnannouncedFindings()).isEmpty();
+    }
+  }
+
+  /** Has the posts of {@code node}, but stores no delay, which would follow the node's clock. */
+  private static class UndelayedState extends EmptyWebhookState {
+    private final WebhookState stored;
+
+    UndelayedState(TestNode node) {
+      stored = node.seeder.webhookState;
+    }
+
+    @Override
+    public List<WebhookPost> listDuePosts(List<WebhookRoute> routes) throws IOException {
+      return stored.listDuePosts(routes);
+    }
+
+    @Override
+    public boolean replaceDelivery(
+        String findingId, long urlHash, Delivery expected, Delivery replacement)
+        throws IOException {
+      return stored.replaceDelivery(findingId, urlHash, expected, replacement);
     }
   }
 
@@ -208,7 +240,6 @@ class WebhookSenderTest {
       WebhookRouter router, TestNode node, ServerConfiguration.Webhook webhook) throws IOException {
     router.routeFindings(
         List.of(webhook),
-        new WebhookRouter.Sources(
-            node.seeder.store, node.seeder.status, Configuration.EMPTY, START));
+        new WebhookRouter.Sources(node.seeder.status, Configuration.EMPTY, START));
   }
 }

@@ -8,6 +8,8 @@ import io.raceproof.protocol.cluster.PackedCandidate;
 import io.raceproof.protocol.cluster.ReplayInputs;
 import io.raceproof.protocol.cluster.ReplayQueue;
 import io.raceproof.protocol.cluster.StatusSource;
+import io.raceproof.protocol.cluster.WebhookPost;
+import io.raceproof.protocol.cluster.WebhookRoute;
 import io.raceproof.protocol.cluster.WebhookState;
 import io.raceproof.protocol.finding.Assessment;
 import io.raceproof.protocol.finding.Finding;
@@ -15,6 +17,7 @@ import io.raceproof.protocol.finding.FindingQuery;
 import io.raceproof.protocol.finding.FindingState;
 import io.raceproof.protocol.finding.OutcomeKey;
 import io.raceproof.protocol.finding.Proof;
+import io.raceproof.protocol.finding.Severity;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.MissingEvidence;
 import io.raceproof.server.rpc.ControlClient;
@@ -88,5 +91,12 @@ public final class FindingSeeder {
     sink.submitCandidate(
         PackedCandidate.of(
             SampleReports.createCandidate(signatures.incrementAndGet(), key, missing)));
+  }
+
+  /** Returns the reports that not all of the configured receivers have accepted. */
+  public List<Finding> listUnannouncedFindings() throws IOException {
+    return webhookState.listDuePosts(List.of(new WebhookRoute(0, Severity.LOW, List.of()))).stream()
+        .map(WebhookPost::finding)
+        .toList();
   }
 }
