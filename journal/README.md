@@ -71,6 +71,7 @@ Each entry records one design decision or measurement: the problem, the options 
 - [Draining the harmless backlog, and why callers share no proof](harmless-backlog.md)
 - [Kept candidates and report variants](kept-candidates.md)
 - [Anomalies and decisions](decisions.md)
+- [What a report rests on, and who has been told](report-state.md)
 - [An overloaded leader](leader-overload.md)
 - [The identity of a cluster's history](cluster-history.md)
 

@@ -5,8 +5,8 @@ The table has the bugs that were known at `16e159c7`, and all that were found in
 
 | State | Meaning | Rows |
 |---|---|---|
-| Fixed | The named test guards the fix | 126 |
-| Open | The named test or case is expected to fail, and a named command has shown the bug. A bug that is partly fixed is open, with what remains | 278 |
+| Fixed | The named test guards the fix | 139 |
+| Open | The named test or case is expected to fail, and a named command has shown the bug. A bug that is partly fixed is open, with what remains | 265 |
 | No possible fix | A journal entry shows that | 0 |
 | Scope | A [limit](../docs/limits.md) that breaks no promise | 10 |
 
@@ -49,12 +49,12 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | F11 | Under `reporting: likely`, or after the decision `bug`, a `predicted` race is reported despite a safeguard outside the sandbox | Open | `corpus/verify --set 7` and `--set 8`, with `reporting: likely` | |
 | F12 | Windows do not wait for an emitter that never connected or was wrongly retired | Open | `EmitterLifecycleTest` (`P5`) | |
 | F13 | With two collectors stopped, replays lack their readers, so a repaired race is reported | Open | None | |
-| F14 | A refund through an instrumented callee is sought in only 512 batches | Open | None | [expired-refund](bugs/expired-refund.md) |
+| F14 | A refund through an instrumented callee is sought in only 512 batches | Open | None | [refund-in-a-gap](bugs/refund-in-a-gap.md). Fixed for an instrumented callee (`OffsettingCallTest`, `WitnessLookupTest`). A `3e4ec1ee` agent's calls remain |
 | F15 | An unrecorded value that switches a safeguard on is only sampled | Open | None | [W12](bugs/W12.md) |
 | F16 | Midnight between two runs on a database's clock looks like a difference | Open | None | |
 | F17 | A replay can reverse two writes that an outside relay ordered | Open | None | Did not recur on one machine |
 | F18 | A value that a process caches at its start is not masked as noise | Open | None | Did not recur in one run |
-| F19 | A leader that resumes after a pause posts a report again under another delivery id | Open | `bin/fault-test --scenario zone_outages --collectors 6 --depth 15 --decisions` showed it once | |
+| F19 | A leader that resumes after a pause posts a report again under another delivery id | Fixed | `AnnouncementsTest` | [one-flag-for-all-receivers](bugs/one-flag-for-all-receivers.md) |
 | C1 | A race or a wrong fix is cleared if its threshold is in SQL, a script or a library | Open | None | |
 | C2 | A slice clears a race with a deciding counter as a stub | Open | None | Fixed if production showed an anomaly on a coupled key (`SliceSearchTest`, [slice-clears-what-it-omits](bugs/slice-clears-what-it-omits.md)). Remains otherwise |
 | C3 | Clock uncertainty lets a harmless occurrence refute a race | Open | `open/saturated-cpus` | [uncertain-overlap](bugs/uncertain-overlap.md) |
@@ -256,18 +256,18 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | history-1 | A refunded duplicate becomes a report once the refund has left the logs | Fixed | `WitnessLookupTest`, `RecheckTest`, `finds/history/refund-then-catalog-change`, `finds/history/withdrawn-then-retry`, `finds/history/refund-with-long-staleness`, `finds/history/refund-during-worker-outage` | [expired-refund](bugs/expired-refund.md) |
 | history-2 | An earlier decision overwrites an acknowledged one | Fixed | `DecisionRoutesTest`, `RevisionTableTest`, `finds/history/decision-reverted-by-pause`, `finds/history/decision-reverted-by-partition` | [repeated-command](bugs/repeated-command.md) |
 | history-3 | A refund in a delayed batch leaves the report standing | Fixed | `WitnessLookupTest`, `RecheckTest`, `finds/history/refund-while-cut-off` | [expired-refund](bugs/expired-refund.md) |
-| history-4 | One invoice's refund withdraws the report of another's double charge | Open | `open/history/unrefunded-second-occurrence` | |
-| history-5 | A report on a `business` key is not withdrawn after its repair | Open | `open/history/repaired-business-report` | |
-| history-6 | A repaired `low` report becomes `benign` without a withdrawal post | Open | `open/history/repaired-low-report` | |
-| history-7 | One failing webhook receiver costs the others their withdrawal | Open | `open/history/withdrawal-with-failing-receiver` | |
-| history-8 | A deploy within `max_staleness` cancels a withdrawal | Open | `open/history/refund-then-deploy` | |
-| history-9 | Two withdrawals have one `Raceproof-Delivery` | Open | `open/history/delete-and-recur` | |
+| history-4 | One invoice's refund withdraws the report of another's double charge | Fixed | `ReportModelTest`, `finds/history/unrefunded-second-occurrence` | [one-occurrence-decides-a-report](bugs/one-occurrence-decides-a-report.md) |
+| history-5 | A report on a `business` key is not withdrawn after its repair | Fixed | `ReportModelTest`, `finds/history/repaired-business-report` | [one-occurrence-decides-a-report](bugs/one-occurrence-decides-a-report.md) |
+| history-6 | A repaired `low` report becomes `benign` without a withdrawal post | Fixed | `ReportModelTest`, `finds/history/repaired-low-report` | [one-flag-for-all-receivers](bugs/one-flag-for-all-receivers.md) |
+| history-7 | One failing webhook receiver costs the others their withdrawal | Fixed | `ReportModelTest`, `finds/history/withdrawal-with-failing-receiver` | [one-flag-for-all-receivers](bugs/one-flag-for-all-receivers.md) |
+| history-8 | A deploy within `max_staleness` cancels a withdrawal | Fixed | `ReportModelTest`, `finds/history/refund-then-deploy` | [one-occurrence-decides-a-report](bugs/one-occurrence-decides-a-report.md) |
+| history-9 | Two withdrawals have one `Raceproof-Delivery` | Fixed | `ReportModelTest`, `finds/history/delete-and-recur` | [one-flag-for-all-receivers](bugs/one-flag-for-all-receivers.md) |
 | history-10 | After two zones' loss, the last one samples at a low load | Open | `open/history/last-zone-samples` | The sampling is fixed (`ZoneTest`, [stall-taken-for-capacity](bugs/stall-taken-for-capacity.md)). On four shared cores, 1 and 7 of 20 races were still `pending` at the case's timeout, for an unknown cause |
 | operator-1 | A restored controller diverges from the others | Fixed | `RestoreTest`, `finds/operator/restore-after-empty-start`, `finds/operator/rolling-snapshot-restore` | [restore-after-empty-start](bugs/restore-after-empty-start.md) |
-| operator-2 | The same as history-5 | Open | `open/operator/business-withdrawal` | |
-| operator-3 | The same as history-6 | Open | `open/operator/low-withdrawal` | |
-| operator-4 | A team never gets a report that reaches its service after the first post | Open | `open/operator/second-team` | |
-| operator-5 | The same as history-7 | Open | `open/operator/withdrawal-beside-failure` | |
+| operator-2 | The same as history-5 | Fixed | `ReportModelTest`, `finds/operator/business-withdrawal` | [one-occurrence-decides-a-report](bugs/one-occurrence-decides-a-report.md) |
+| operator-3 | The same as history-6 | Fixed | `ReportModelTest`, `finds/operator/low-withdrawal` | [one-flag-for-all-receivers](bugs/one-flag-for-all-receivers.md) |
+| operator-4 | A team never gets a report that reaches its service after the first post | Fixed | `AnnouncementsTest`, `finds/operator/second-team` | [one-flag-for-all-receivers](bugs/one-flag-for-all-receivers.md) |
+| operator-5 | The same as history-7 | Fixed | `ReportModelTest`, `finds/operator/withdrawal-beside-failure` | [one-flag-for-all-receivers](bugs/one-flag-for-all-receivers.md) |
 | operator-6 | A backup does not open under the Helm chart's node ids | Fixed | `RestoreTest`, `ReleasedDataTest`, `finds/operator/chart-migration` | [restore-after-empty-start](bugs/restore-after-empty-start.md) |
 | operator-7 | A node does not reload when an `include` directory appears | Fixed | `CatalogFilesTest`, `finds/operator/include-directory` | [include-directory](bugs/include-directory.md) |
 | operator-8 | A repaired report is never withdrawn if the collectors start after the controllers | Fixed | `RecheckTest`, `finds/operator/withdrawal-after-restart` | [recheck-before-sites](bugs/recheck-before-sites.md) |
@@ -295,7 +295,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | proofs-6 | A fixed report stays `confirmed` because of another outcome | Open | None; `finds/proofs/accepted-remainder` passes | Fixed once the owner accepts that outcome and runs `retry` (`ProvenCausesTest`, [accepted-remainder](bugs/accepted-remainder.md)). Until then the report keeps its old text |
 | proofs-7 | A race on the old build reopens a fixed report for good | Fixed | `RerunBuildsTest`, `finds/proofs/rolling-fix` | [rerun-on-another-build](bugs/rerun-on-another-build.md) |
 | proofs-8 | A lost count is reported as a lost write of the field beside it | Fixed | `ClaimCheckTest`, `RefusalByBranchTest`, `finds/proofs/edit-counter`, `finds/proofs/replaced-profile` | [refusal-guessed-from-text](bugs/refusal-guessed-from-text.md) |
-| proofs-9 | A status query by `POST`, or another customer's refund, hides a double charge | Open | `open/proofs/status-query`, `open/proofs/single-refund` | |
+| proofs-9 | A status query by `POST`, or another customer's refund, hides a double charge | Fixed | `RecheckTest`, `WitnessLookupTest`, `finds/proofs/status-query`, `finds/proofs/single-refund` | [one-occurrence-decides-a-report](bugs/one-occurrence-decides-a-report.md) |
 | proofs-10 | A lock for each user counts as a fix of a race between two users | Fixed | `ShownProofTest`, `SharedWordsTest`, `finds/proofs/user-lock` | [first-proof-is-kept](bugs/first-proof-is-kept.md) |
 | proofs-11 | A report stays `fixed` when the service that its fix calls regresses | Fixed | `RerunBuildsTest`, `finds/proofs/callee-regression` | [rerun-on-another-build](bugs/rerun-on-another-build.md) |
 | proofs-12 | A correct sale is reported because of its result code | Fixed | `RefusalByBranchTest`, `finds/proofs/result-code` | [refusal-guessed-from-text](bugs/refusal-guessed-from-text.md) |
@@ -407,7 +407,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | fixes-15 | The replay queue follows only the leader's free disk space, and kept candidates and proofs follow none | Open | None | [candidates-fill-the-disk](bugs/candidates-fill-the-disk.md) |
 | fixes-16 | Two cluster histories that both began on a release up to `16e159c7` cannot be told apart | Open | None | [cluster-history](cluster-history.md) |
 | fixes-17 | A command without a `revision` can apply late if a proxy holds it | Open | None | [repeated-command](bugs/repeated-command.md) |
-| fixes-18 | A refund inside a declared gap is not seen, so the report stays | Open | None | [expired-refund](bugs/expired-refund.md) |
+| fixes-18 | A refund inside a declared gap is not seen, so the report stays | Open | None; `finds/history/refund-inside-gap` passes | [refund-in-a-gap](bugs/refund-in-a-gap.md). Fixed (`RecheckTest`), except for the first call of a service that has gaps regularly, and a gap of which a new leader never hears |
 | fixes-19 | Of one class's duplicates within a minute, only the last is replayed | Open | None | [backoff-after-refunds](bugs/backoff-after-refunds.md) |
 | fixes-20 | A reader that cannot run in the sandbox is assumed to repair nothing | Open | None | [failed-experiment-means-no](bugs/failed-experiment-means-no.md) |
 | fixes-21 | An unprobed Redis key counts as persistent if only another service sets its expiry | Open | None | [failed-experiment-means-no](bugs/failed-experiment-means-no.md) |
@@ -427,7 +427,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | fixes-35 | With the validation, a real oversell at depth 30 has no report 130 s after the traffic | Open | `bin/fleet verify --depth 30`, as in `docs/slicing.md` | [deep-oversell-unreported-at-timeout](bugs/deep-oversell-unreported-at-timeout.md). An earlier wrong veto did not recur in three runs |
 | fixes-36 | After the fix of proofs-13, no oversell was proven on a Redis client's event loop | Fixed | `RedisSafetyIT.commandOfAnEventLoopHasTheTtlOfItsKey`, `ReactiveReplayIT` | [event-loop-ttl](bugs/event-loop-ttl.md) |
 | check-1 | Of two merged backups, the older one's decision wins | Fixed | `ForeignRecordsTest`, `finds/operator/merge-older-decision` | [merge-kept-an-older-decision](bugs/merge-kept-an-older-decision.md) |
-| check-2 | A queued, refunded duplicate is reported after the collectors' logs are lost | Open | `open/operator/restore-without-refund` | [refund-lost-in-a-restore](bugs/refund-lost-in-a-restore.md). A merge now keeps the refunds that were found, but an empty log still counts as no refund |
+| check-2 | A queued, refunded duplicate is reported after the collectors' logs are lost | Fixed | `WitnessLookupTest`, `finds/operator/restore-without-refund` | [refund-lost-in-a-restore](bugs/refund-lost-in-a-restore.md) |
 | check-3 | Merging an older backup brings back a deleted finding | Open | `open/operator/merge-older-deletion` | [merge-revives-a-deleted-finding](bugs/merge-revives-a-deleted-finding.md) |
 | check-4 | After a node's pause, a client without `revision` gets status 409 | Open | `open/operator/decisions-after-pause` | [conflict-after-a-pause](bugs/conflict-after-a-pause.md) |
 | check-5 | In a rolling upgrade from `16e159c7`, 15 races were reported late, some after 485 s | Open | `bin/fault-test --scenario upgrade --decisions --events-per-second 1000 --seed 7` | One run at a load average of 130 to 196. Load is the likely cause, but is not shown to be |

@@ -47,4 +47,6 @@ Until the upgrade, a report keeps one occurrence as before, and the leader keeps
 ## Test
 
 `ReportModelTest` runs races, refunds and repairs, deployments, retries, decisions, deletions, restarts from a snapshot and faulty receivers in random order. The model is one sentence: a finding is a report if and only if a proven occurrence stays unrepaired, and each receiver's last post says so.
-It allows one exception: a recheck that cannot run reopens no withdrawn report. CI runs 45 histories, and 1,200 passed once.
+It allows one exception: a recheck that cannot run reopens no withdrawn report. CI runs 45 histories, and 1,200 passed once. With the transitions of format 4, 47 of 60 fail.
+
+The logs of those 60 were also applied by this build and by `16e159c7`. All fields of `16e159c7` were equal in 1,406 pairs of snapshots.
