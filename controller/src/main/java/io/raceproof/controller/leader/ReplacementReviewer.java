@@ -5,7 +5,6 @@ import io.raceproof.controller.state.Membership;
 import io.raceproof.controller.state.StateCommand;
 import io.raceproof.protocol.cluster.ClusterMap;
 import io.raceproof.protocol.cluster.Member;
-import io.raceproof.protocol.cluster.Role;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -25,12 +24,7 @@ record ReplacementReviewer(StateAccess access, NodeService nodes) {
   private Optional<StateCommand.MarkReplaced> findReplacement(ControllerState state) {
     Membership membership = state.getMembership();
     ClusterMap map = membership.getMap();
-    List<String> presentIds = map.collectors().stream().map(Member::id).toList();
-    List<Member> absent =
-        membership.listNodes().stream()
-            .filter(node -> node.roles().contains(Role.COLLECTOR))
-            .filter(node -> !presentIds.contains(node.id()) && !membership.isReplaced(node.id()))
-            .toList();
+    List<Member> absent = membership.listAbsentHolders();
     return state.hasFormat(5)
             && !absent.isEmpty()
             && hasSurvivingCopies(absent, map.collectors())

@@ -11,6 +11,7 @@ import io.raceproof.protocol.cluster.ReaderRegistry;
 import io.raceproof.protocol.cluster.ReplayJob;
 import io.raceproof.protocol.cluster.SettingsFingerprints;
 import io.raceproof.protocol.config.Configuration;
+import io.raceproof.protocol.finding.Assessment;
 import io.raceproof.protocol.finding.FindingState;
 import io.raceproof.protocol.witness.ConsultedReaders;
 import io.raceproof.protocol.witness.ReaderSite;
@@ -28,6 +29,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replays a kept candidate again once a declaration, a catalog entry or a reader that its verdict
@@ -158,7 +160,8 @@ final class RetryService implements ReaderRegistry {
 
   /**
    * Whether {@code kept} has had one replay, before {@code sampledBefore}, in which no recorded run
-   * of a job reached the key that the job may repair.
+   * of a job reached the key that the job may repair, or one without the examples of collectors
+   * that are no longer absent.
    */
   private static boolean hasUntestedRepair(
       ControllerState state, SignatureHistory history, KeptCandidate kept, Instant sampledBefore) {
@@ -171,9 +174,16 @@ final class RetryService implements ReaderRegistry {
             .filter(
                 proof ->
                     proof.witness().equals(kept.job().witness())
-                        && proof.getOutcomeKey().hasUntestedRepair()
-                        && proof.provenAt().isBefore(sampledBefore))
+                        && ((proof.getOutcomeKey().hasUntestedRepair()
+                                && proof.provenAt().isBefore(sampledBefore))
+                            || (lackedReaders(proof.assessment())
+                                && state.getMembership().listAbsentHolders().size() < 2)))
             .isPresent();
+  }
+
+  private static boolean lackedReaders(@Nullable Assessment assessment) {
+    return assessment != null
+        && Assessment.ABSENT_READERS_REASON.equals(assessment.unwitnessedReason());
   }
 
   private synchronized List<String> selectOutdated(

@@ -3,6 +3,7 @@ package io.raceproof.controller.state;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.raceproof.protocol.cluster.ClusterMap;
 import io.raceproof.protocol.cluster.Member;
+import io.raceproof.protocol.cluster.Role;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -61,6 +62,15 @@ public final class Membership {
   /** Whether the collector has left the map, and the others have since copied all its examples. */
   public boolean isReplaced(String nodeId) {
     return replacedIds.contains(nodeId);
+  }
+
+  /** Lists the collectors outside the map that may hold an example which those inside it lack. */
+  public List<Member> listAbsentHolders() {
+    List<String> presentIds = map.collectors().stream().map(Member::id).toList();
+    return nodes.values().stream()
+        .filter(node -> node.roles().contains(Role.COLLECTOR))
+        .filter(node -> !presentIds.contains(node.id()) && !isReplaced(node.id()))
+        .toList();
   }
 
   public ClusterMap getMap() {

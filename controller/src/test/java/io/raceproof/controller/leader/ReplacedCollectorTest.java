@@ -10,6 +10,9 @@ import io.raceproof.protocol.cluster.NodeDirectory;
 import io.raceproof.protocol.cluster.NodeRegistry;
 import io.raceproof.protocol.cluster.NodeReport;
 import io.raceproof.protocol.cluster.Role;
+import io.raceproof.protocol.finding.Assessment;
+import io.raceproof.protocol.finding.FindingState;
+import io.raceproof.protocol.finding.ProofKind;
 import io.raceproof.protocol.status.NodeStatus;
 import java.io.IOException;
 import java.util.HashMap;
@@ -68,8 +71,31 @@ class ReplacedCollectorTest {
     assertThat(listHolderIds()).contains("a1");
   }
 
+  @Test
+  void proofThatLackedExamplesIsReplayedOnceTheirHoldersReturn() throws IOException {
+    Assessment proven =
+        Samples.createAssessment("lost", 200, /* likely= */ true, ProofKind.LOST_WRITE);
+    runCollectors("a2", "b2", "c1", "c2");
+    leader.replayWitness(
+        Samples.createAnomaly(1),
+        Samples.createOutcome(
+            "lookup", "stock:7", proven.markUnwitnessed(Assessment.ABSENT_READERS_REASON)));
+    runCollectors("a2", "b2", "c1", "c2");
+    assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.ANOMALY);
+    assertThat(leader.leaseJob()).isNull();
+
+    knownEpochs.remove("a1");
+    runCollectors("a1", "a2", "b2", "c1", "c2");
+    leader.completeJob(leader.leaseJob(), Samples.createOutcome("lookup", "stock:7", proven));
+
+    assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.CONFIRMED);
+  }
+
   private List<String> listHolderIds() throws IOException {
-    return leader.getService(NodeDirectory.class).listNodes().stream().map(NodeStatus::id).toList();
+    return leader.getService(NodeDirectory.class).listNodes().stream()
+        .filter(node -> node.roles().contains(Role.COLLECTOR))
+        .map(NodeStatus::id)
+        .toList();
   }
 
   private void runCollectors(String... ids) throws IOException {
@@ -110,6 +136,7 @@ class ReplacedCollectorTest {
                     0,
                     id.equals(unrepairedId) ? 0 : epoch));
       }
+      leader.reportWorker(TestLeader.WORKER, 1);
       leader.advanceSeconds(1);
     }
   }

@@ -71,6 +71,10 @@ public record Assessment(
     return unwitnessedReason == null;
   }
 
+  /** The {@link #unwitnessedReason} of a proof that is replayed once those collectors are back. */
+  public static final String ABSENT_READERS_REASON =
+      "a job may repair it, because collectors that hold reader examples are down; start or remove them";
+
   /** Returns these facts for a race that production's record does not show, for {@code reason}. */
   public Assessment markUnwitnessed(String reason) {
     return new Assessment(

@@ -83,9 +83,7 @@ record CandidateProver(
       return proof.withAssessment(searched);
     }
     return readers.mayLackReaders()
-        ? proof.withAssessment(
-            assessment.markUnwitnessed(
-                "a job may repair it, because collectors that hold reader examples are down; start or remove them"))
+        ? proof.withAssessment(assessment.markUnwitnessed(Assessment.ABSENT_READERS_REASON))
         : proof;
   }
 

@@ -1,5 +1,6 @@
 package io.raceproof.replay.worker;
 
+import io.raceproof.protocol.clock.PauseDetector;
 import io.raceproof.protocol.cluster.CollectorDirectory;
 import io.raceproof.protocol.cluster.DeployedBuild;
 import io.raceproof.protocol.cluster.ReplayInputs;
@@ -82,6 +83,7 @@ public final class SandboxWorker implements AutoCloseable {
   private final SandboxOptions options;
 
   private final SlotPool slots;
+  private final PauseDetector pauses = new PauseDetector(System::nanoTime);
 
   /** The id of each busy slot's job. Guards a slot's changes from busy to idle or preempted. */
   private final Map<Sandbox, Long> leasedJobIds = new ConcurrentHashMap<>();
@@ -137,6 +139,7 @@ public final class SandboxWorker implements AutoCloseable {
     startTask(this::prepareHosts);
     startTask(this::dispatchJobs);
     startTask(this::renewLeases);
+    startTask(this::detectPauses);
   }
 
   public Status getStatus() {
@@ -223,6 +226,7 @@ public final class SandboxWorker implements AutoCloseable {
     Candidate candidate = leased.candidate;
     boolean slotReleased = false;
     try {
+      long pauseCount = pauses.countLongPauses();
       slot.clearSelectedBuilds();
       long settings = settingsFingerprint.getAsLong();
       Duration maxStaleness = configuration.get().declarations().maxStaleness();
@@ -244,7 +248,11 @@ public final class SandboxWorker implements AutoCloseable {
                           new JobSources(
                               readers,
                               dismissals.selectCatalog(settings, fingerprints),
-                              early -> previewProof(leased, slot, readers, early))))
+                              early -> {
+                                if (pauses.countLongPauses() == pauseCount) {
+                                  previewProof(leased, slot, readers, early);
+                                }
+                              })))
               : slot.rerunBundle(
                   job.bundle(),
                   configuration.get(),
@@ -257,6 +265,12 @@ public final class SandboxWorker implements AutoCloseable {
       }
       slot.checkPulls();
       readers.checkLookups();
+      if (pauses.countLongPauses() != pauseCount) {
+        // The sandbox remembers a start that timed out.
+        preemptJob(slot, job.jobId());
+        LOGGER.warn("job {} will be repeated, because this worker was paused", job.jobId());
+        return;
+      }
       if (!slots.isOpen(slot)) {
         LOGGER.info("job {} will be repeated, because another job preempted it", job.jobId());
         return;
@@ -439,6 +453,14 @@ public final class SandboxWorker implements AutoCloseable {
         .extendFingerprints(
             builds.computeFingerprints(entries),
             job.bundle() == null ? RecordedBuilds.listOrigins(candidate) : List.of());
+  }
+
+  /** A timeout that a pause has caused says nothing about the replayed services. */
+  private void detectPauses() throws InterruptedException {
+    while (!threads.isShutdown()) {
+      pauses.recordTick();
+      Thread.sleep(PauseDetector.TICK_INTERVAL.toMillis());
+    }
   }
 
   private void renewLeases() throws InterruptedException {

@@ -69,6 +69,29 @@ class SandboxFailureIT {
   }
 
   @Test
+  void jobThatTimesOutDuringAPauseGetsNoVerdict() throws IOException, InterruptedException {
+    FixedQueue queue = new FixedQueue();
+    queue.addJob(1);
+    AtomicReference<Configuration> configuration =
+        new AtomicReference<>(createConfiguration(Duration.ofSeconds(6), "sleep", "600"));
+    try (SandboxWorker worker = createWorker(queue, configuration)) {
+      worker.start();
+      await().atMost(TIMEOUT).until(() -> findSleep().isPresent());
+
+      String pid = String.valueOf(ProcessHandle.current().pid());
+      new ProcessBuilder("sh", "-c", "kill -STOP $0; sleep 7; kill -CONT $0", pid)
+          .start()
+          .waitFor();
+      await().atMost(TIMEOUT).until(() -> worker.getStatus().busySlotCount() == 0);
+      configuration.set(createConfiguration(TIMEOUT, "false"));
+      queue.addJob(2);
+
+      await().atMost(TIMEOUT).until(() -> queue.completedJobIds.contains(2L));
+      assertThat(queue.completedJobIds).containsExactly(2L);
+    }
+  }
+
+  @Test
   void slotWhoseHostCannotStartDecidesNothingUntilItRecovers() throws IOException {
     FixedQueue queue = new FixedQueue();
     queue.addJob(1);

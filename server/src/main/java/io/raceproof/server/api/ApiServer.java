@@ -8,6 +8,7 @@ import io.javalin.http.HttpResponseException;
 import io.javalin.util.JavalinException;
 import io.raceproof.collector.Collector;
 import io.raceproof.controller.Controller;
+import io.raceproof.protocol.clock.PauseDetector;
 import io.raceproof.protocol.cluster.RevisionSource;
 import io.raceproof.protocol.concurrent.PeriodicTask;
 import io.raceproof.protocol.json.CompressedJson;

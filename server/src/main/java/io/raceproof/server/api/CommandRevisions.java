@@ -2,6 +2,7 @@ package io.raceproof.server.api;
 
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
+import io.raceproof.protocol.clock.PauseDetector;
 import io.raceproof.protocol.cluster.RevisionSource;
 import java.io.IOException;
 import java.util.NoSuchElementException;

@@ -1,16 +1,16 @@
-package io.raceproof.server.api;
+package io.raceproof.protocol.clock;
 
 import java.time.Duration;
 import java.util.function.LongSupplier;
 
-/**
- * Notices that this process was paused, so that the requests which it reads next may have waited in
- * their sockets for as long. Thread-safe.
- */
-final class PauseDetector {
-  static final Duration TICK_INTERVAL = Duration.ofMillis(250);
+/** Notices that this process was paused, by a gap between its ticks. Thread-safe. */
+public final class PauseDetector {
+  public static final Duration TICK_INTERVAL = Duration.ofMillis(250);
 
   private static final long MIN_PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** A shorter pause, as on saturated cores, is well within the timeouts of a replay. */
+  private static final long MIN_LONG_PAUSE_NANOS = Duration.ofSeconds(3).toNanos();
 
   /** A resumed process has read its waiting requests after this time. */
   private static final long BACKLOG_NANOS = Duration.ofSeconds(2).toNanos();
@@ -19,8 +19,9 @@ final class PauseDetector {
   private long lastTickNanos;
   private long pauseStartNanos;
   private long pauseEndNanos;
+  private long longPauseCount;
 
-  PauseDetector(LongSupplier clock) {
+  public PauseDetector(LongSupplier clock) {
     this.clock = clock;
     lastTickNanos = clock.getAsLong();
     pauseStartNanos = lastTickNanos - BACKLOG_NANOS;
@@ -28,7 +29,7 @@ final class PauseDetector {
   }
 
   /** Call this every {@link #TICK_INTERVAL}. */
-  synchronized void recordTick() {
+  public synchronized void recordTick() {
     long nowNanos = clock.getAsLong();
     if (nowNanos - lastTickNanos >= MIN_PAUSE_NANOS) {
       if (lastTickNanos - pauseEndNanos >= BACKLOG_NANOS) {
@@ -36,11 +37,20 @@ final class PauseDetector {
       }
       pauseEndNanos = nowNanos;
     }
+    if (nowNanos - lastTickNanos >= MIN_LONG_PAUSE_NANOS) {
+      longPauseCount++;
+    }
     lastTickNanos = nowNanos;
   }
 
+  /** Counts the pauses of 3 s or more, including one that has only just ended. */
+  public synchronized long countLongPauses() {
+    recordTick();
+    return longPauseCount;
+  }
+
   /** Returns the earliest time at which a request that is read now may have arrived. */
-  synchronized long getEarliestArrivalNanos() {
+  public synchronized long getEarliestArrivalNanos() {
     recordTick();
     return lastTickNanos - pauseEndNanos < BACKLOG_NANOS ? pauseStartNanos : lastTickNanos;
   }

@@ -1,4 +1,4 @@
-package io.raceproof.server.api;
+package io.raceproof.protocol.clock;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
