@@ -6,3 +6,4 @@
 - **Fix:** Each collector reports the map epoch of its last repair. When all have repaired under the current map, and the absent ones are one zone or one machine, the leader commits `MarkReplaced`. Workers then no longer ask them. The mark ends when the collector rejoins.
 - **Test:** `ReplacedCollectorTest`, and the case `drained-collectors`, which had been a known issue.
 - **What remains:** Two collectors of different zones that fail within one repair still count. So does any absent collector while another runs `16e159c7`.
+- **A second bug,** found by a model tester with the case `two-absent-collectors`: such an anomaly stayed one after the collectors had returned, although its reason said to start them. The leader now replays it once fewer than two are absent. `ReplacedCollectorTest.proofThatLackedExamplesIsReplayedOnceTheirHoldersReturn` shows that.
