@@ -69,6 +69,7 @@ Each entry records one design decision or measurement: the problem, the options 
 - [The indexed replay queue](replay-queue.md)
 - [Sampling callers, and slots for new anomalies](caller-sampling.md)
 - [Draining the harmless backlog, and why callers share no proof](harmless-backlog.md)
+- [Replaying during the wait for a delivery](speculative-replays.md)
 - [Kept candidates and report variants](kept-candidates.md)
 - [Anomalies and decisions](decisions.md)
 - [What a report rests on, and who has been told](report-state.md)

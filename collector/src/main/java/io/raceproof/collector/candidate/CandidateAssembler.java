@@ -99,6 +99,7 @@ final class CandidateAssembler {
 
     long nextCheckMicros;
     boolean pinsLog = true;
+    boolean hasSpeculated;
 
     /** Whether its running lookup is one of the {@link #EXPEDITED_LOOKUP_COUNT}. */
     boolean usesExpeditedLookup;
@@ -316,6 +317,7 @@ final class CandidateAssembler {
     job.awaitsConsumer = lags && candidate == null;
     if (candidate == null) {
       long now = platform.scheduler().getMonotonicMicros();
+      submitSpeculativeCandidate(job);
       suspendJob(job);
       // An append without a consumer is awaited for 5 s.
       job.nextLookupMicros =
@@ -341,6 +343,13 @@ final class CandidateAssembler {
       submitCandidate(job, candidate);
     }
     startLookups();
+  }
+
+  private void submitSpeculativeCandidate(Job job) {
+    if (job.expedited && !job.isSampled() && !job.hasSpeculated) {
+      job.hasSpeculated =
+          job.assembly.findSpeculativeCandidate().filter(submitter::trySpeculate).isPresent();
+    }
   }
 
   private void submitCandidate(Job job, Candidate candidate) {

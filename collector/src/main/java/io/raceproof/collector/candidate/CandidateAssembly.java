@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +64,7 @@ final class CandidateAssembly {
   private boolean hasStaleTraces;
 
   private boolean needsFinalRound;
+  private @Nullable Supplier<Candidate> speculativeFactory;
 
   CandidateAssembly(WitnessOffer offer, CollectorSettings settings, ConsumerDirectory consumers) {
     this.consumers = consumers;
@@ -282,7 +284,7 @@ final class CandidateAssembly {
       // Until the wait ends, each round looks up only the messages.
       hasStaleTraces = awaitsDelivery;
     }
-    boolean pending = open || awaitsDelivery || needsFinalRound;
+    boolean awaitsOtherEvents = open || needsFinalRound || awaitsConsumer(view);
     List<String> omissions = new ArrayList<>(closure.listOmissions());
     findLostDelivery(view)
         .or(
@@ -302,15 +304,28 @@ final class CandidateAssembly {
       } else if (closure.mayBeCheck(trace)) {
         omissions.add("the incomplete related trace " + Long.toHexString(trace.traceId()));
       }
-      pending |=
+      awaitsOtherEvents |=
           state == State.OPEN
               && (isRecent(offer.witness().endMicros(), view)
                   || TraceStart.computeMicros(trace) < view.coverage().fromMicros());
     }
-    if (pending && missing.isEmpty()) {
+    Supplier<Candidate> factory = () -> createCandidate(traces, missing, omissions);
+    boolean pending = (awaitsOtherEvents || awaitsDelivery) && missing.isEmpty();
+    speculativeFactory = pending && !awaitsOtherEvents ? factory : null;
+    return pending ? null : factory.get();
+  }
 
-      return null;
-    }
+  /**
+   * Returns what {@link #findCandidate} will unless an unknown consumer gets a delivery, if its
+   * last call awaited nothing else.
+   */
+  Optional<Candidate> findSpeculativeCandidate() {
+    return Optional.ofNullable(speculativeFactory).map(Supplier::get);
+  }
+
+  private Candidate createCandidate(
+      List<Trace> markedTraces, Set<MissingEvidence> missing, List<String> omissions) {
+    List<Trace> traces = new ArrayList<>(markedTraces);
     traces.replaceAll(WorkMarker::removeMarkers);
     traces.removeIf(trace -> trace.events().isEmpty());
     return RelayedRequests.orderCandidate(

@@ -48,6 +48,25 @@ final class CandidateSubmitter {
     startSubmissions();
   }
 
+  /**
+   * Sends a speculative candidate once, and returns true, if that leaves a worker for the final
+   * ones. Its loss only delays the replay.
+   */
+  boolean trySpeculate(Candidate candidate) {
+    if (isFailing() || idleWorkers.size() < 2) {
+      return false;
+    }
+    Worker worker = idleWorkers.remove(idleWorkers.size() - 1);
+    worker.submitTask(
+        () -> {
+          platform.sink().submitSpeculativeCandidate(PackedCandidate.of(candidate));
+          return candidate;
+        },
+        unused -> releaseWorker(worker),
+        failure -> releaseWorker(worker));
+    return true;
+  }
+
   /** Whether the last submission that has ended will be repeated. */
   boolean isFailing() {
     return failureCount > 0;

@@ -59,12 +59,14 @@ class WaitingAssemblyTest implements Scheduler, Lookups, Worker, CandidateSink {
 
   private final TreeMap<Long, List<Runnable>> tasks = new TreeMap<>();
   private final List<PackedCandidate> stored = new ArrayList<>();
+  private final List<PackedCandidate> speculative = new ArrayList<>();
   private final ConsumerDirectory consumers = new ConsumerDirectory();
   private final List<Event> deliveries = new ArrayList<>();
   private long nowMicros = START_MICROS + 3 * SECOND;
   private LongFunction<List<Event>> traces = traceId -> List.of(createEntry(traceId));
   private int traceLookupCount;
   private int attemptCount;
+  private boolean expedited;
   private boolean diskFull;
   private boolean rejectsTraces;
   private final CandidateAssembler assembler =
@@ -138,6 +140,43 @@ class WaitingAssemblyTest implements Scheduler, Lookups, Worker, CandidateSink {
     runFor(5 * SECOND);
 
     assertThat(getStoredCandidate().omissions()).isEmpty();
+  }
+
+  @Test
+  void newAnomalyIsSentAheadOnceWhileAnUnknownConsumerIsAwaited() {
+    expedited = true;
+    addPublishingAssembly(1, Protocol.REDIS, "audit");
+
+    runFor(SECOND);
+    assertThat(speculative).hasSize(1);
+    assertThat(stored).isEmpty();
+    runFor(5 * SECOND);
+
+    assertThat(speculative).isEqualTo(stored);
+  }
+
+  @Test
+  void deliveryDuringTheWaitChangesTheFinalCandidate() {
+    expedited = true;
+    addPublishingAssembly(1, Protocol.REDIS, "tasks");
+    runFor(SECOND);
+
+    addDelivery("worker");
+    runFor(8 * SECOND);
+
+    assertThat(getStoredCandidate().traces()).hasSize(2);
+    assertThat(speculative).singleElement().isNotEqualTo(stored.get(0));
+  }
+
+  @Test
+  void candidateOfAKnownConsumerIsNotSentAhead() {
+    expedited = true;
+    declareConsumers("tasks", "worker");
+    addPublishingAssembly(1, Protocol.REDIS, "tasks");
+
+    runFor(40 * SECOND);
+
+    assertThat(speculative).isEmpty();
   }
 
   @Test
@@ -286,10 +325,14 @@ class WaitingAssemblyTest implements Scheduler, Lookups, Worker, CandidateSink {
             List.of(),
             micros,
             micros);
-    assembler.addAssembly(
+    CandidateAssembly assembly =
         new CandidateAssembly(
-            new WitnessOffer(witness, true, 1), CollectorSettings.DEFAULT, consumers),
-        0);
+            new WitnessOffer(witness, true, 1), CollectorSettings.DEFAULT, consumers);
+    if (expedited) {
+      assembler.addExpeditedAssembly(assembly, 0);
+    } else {
+      assembler.addAssembly(assembly, 0);
+    }
   }
 
   private Event createMarker(WorkMarker marker) {
@@ -364,6 +407,11 @@ class WaitingAssemblyTest implements Scheduler, Lookups, Worker, CandidateSink {
       throw new IllegalArgumentException("the request is too large");
     }
     stored.add(candidate);
+  }
+
+  @Override
+  public void submitSpeculativeCandidate(PackedCandidate candidate) {
+    speculative.add(candidate);
   }
 
   @Override

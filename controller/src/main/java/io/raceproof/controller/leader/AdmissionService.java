@@ -53,6 +53,7 @@ final class AdmissionService implements CandidateSink {
   private final BulkQueues queues;
   private final OfferSpacing spacing = new OfferSpacing();
   private final UntestedClasses untested;
+  private final SpeculativeJobs speculations;
   private final Reservations reservations = new Reservations();
   private final FirstOfferTimes firstOfferTimes = new FirstOfferTimes();
   private final OfferPolicy policy;
@@ -68,8 +69,10 @@ final class AdmissionService implements CandidateSink {
       BulkQueues queues,
       UntestedClasses untested,
       DrainRate drainRate,
+      SpeculativeJobs speculations,
       SuppressionFilter suppressions) {
     this.suppressions = suppressions;
+    this.speculations = speculations;
     this.access = access;
     this.deduplicator = new OccurrenceDeduplicator(access.getTime());
     this.nodes = nodes;
@@ -129,6 +132,18 @@ final class AdmissionService implements CandidateSink {
           Instant now = access.getTime();
           reservations.releaseWitness(witness);
           reservations.getScale().recordCandidate(Duration.between(queuedAt, now), now);
+        });
+  }
+
+  @Override
+  public void submitSpeculativeCandidate(PackedCandidate candidate) throws IOException {
+    BlobId blob = BlobId.of(candidate.compressed().unwrap());
+    access.runLocked(
+        state -> {
+          // The final candidate releases the reservation, and may have overtaken this call.
+          if (reservations.containsWitness(candidate.witness())) {
+            speculations.addCandidate(state, candidate, blob, access.getTime());
+          }
         });
   }
 

@@ -127,6 +127,20 @@ final class JobSelector {
     return Optional.of(selected.job());
   }
 
+  /** Whether {@code job}, which is not queued yet, would get the next slot if it were. */
+  boolean maySpeculate(ControllerState state, Job job, Instant now) {
+    index.addNewJobs(state, now);
+    return index.countJobs(JobTier.NEW_ANOMALY) == 0
+        && !usage.isCongested()
+        && !leases.hasRunningSites(job)
+        && !recent.hasAnomalyReplay(job);
+  }
+
+  /** Follows the transfer of a speculative job's lease to the queued {@code job}. */
+  void recordTransfer(Job job, Instant now) {
+    shares.recordLease(job.id(), JobTier.NEW_ANOMALY, now);
+  }
+
   /** Follows the first lease of {@code job}. */
   void recordStart(ControllerState state, Job job, Instant now) {
     recent.recordStart(state, job);

@@ -51,11 +51,18 @@ public final class LeaderServices {
     UntestedClasses untested = new UntestedClasses();
     collectors = new CollectorService(access, nodes, coverage, untested);
     DrainRate drainRate = new DrainRate();
-    leases = new LeaseService(access, nodes, untested, drainRate, configuration);
+    SpeculativeJobs speculations = new SpeculativeJobs();
+    leases = new LeaseService(access, nodes, untested, drainRate, speculations, configuration);
     BulkQueues queues = BulkQueues.create();
     admission =
         new AdmissionService(
-            access, nodes, queues, untested, drainRate, new SuppressionFilter(configuration));
+            access,
+            nodes,
+            queues,
+            untested,
+            drainRate,
+            speculations,
+            new SuppressionFilter(configuration));
     reviewer = new ReportReviewer(access, nodes, coverage);
     revocations = new RevocationReviewer(access);
     retries = new RetryService(access, nodes, configuration);

@@ -15,6 +15,7 @@ import io.raceproof.protocol.cluster.ReplayJob;
 import io.raceproof.protocol.cluster.ReplayQueue;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.config.Configuration;
+import io.raceproof.protocol.finding.Bundle;
 import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.ProofPreview;
 import io.raceproof.protocol.finding.Verdict;
@@ -52,6 +53,7 @@ final class LeaseService implements ReplayQueue {
   private final SlotUsage usage = new SlotUsage();
   private final JobSelector selector;
   private final DrainRate drainRate;
+  private final SpeculativeJobs speculations;
   private final WithdrawalPolicy withdrawals;
   private final Supplier<Configuration> configuration;
 
@@ -93,10 +95,16 @@ final class LeaseService implements ReplayQueue {
     }
 
     ReplayJob readJob(StateAccess access) throws IOException {
+      return toReplayJob(
+          Bytes.wrap(access.readBlob(job.candidate())),
+          report == null ? null : report.readBundle(access));
+    }
+
+    ReplayJob toReplayJob(Bytes candidate, @Nullable Bundle bundle) {
       return new ReplayJob(
           job.id(),
-          Bytes.wrap(access.readBlob(job.candidate())),
-          report == null ? null : report.readBundle(access),
+          candidate,
+          bundle,
           deployedDigests,
           pinnedBuilds,
           reportedProofs,
@@ -113,9 +121,11 @@ final class LeaseService implements ReplayQueue {
       NodeService nodes,
       UntestedClasses untested,
       DrainRate drainRate,
+      SpeculativeJobs speculations,
       Supplier<Configuration> configuration) {
     this.configuration = configuration;
     this.drainRate = drainRate;
+    this.speculations = speculations;
     withdrawals = new WithdrawalPolicy(access, configuration);
     this.access = access;
     this.nodes = nodes;
@@ -127,11 +137,17 @@ final class LeaseService implements ReplayQueue {
   @Override
   public @Nullable ReplayJob leaseJob(String workerId, Set<String> warmServices)
       throws IOException {
+    Optional<ReplayJob> speculative =
+        access.callLocked(state -> leaseSpeculativeJob(state, workerId));
+    if (speculative.isPresent()) {
+      return speculative.get();
+    }
     int slotCount = nodes.countSlots();
     Optional<LeasedJob> leased =
         access.callLocked(
             state -> {
               Instant now = access.getTime();
+              matchSpeculations(state);
               Job job =
                   selector
                       .selectJob(
@@ -140,31 +156,82 @@ final class LeaseService implements ReplayQueue {
               if (job == null) {
                 return Optional.empty();
               }
-              extendLease(state, job, workerId, now);
-              LeasedJob lease =
-                  LeasedJob.of(
-                      state,
-                      job,
-                      FindingPolicy.of(state, configuration.get(), now),
-                      getDowntimes(state, now));
-              sentProofs
-                  .computeIfAbsent(job.id(), unused -> new HashSet<>())
-                  .addAll(lease.reportedProofs());
+              extendLease(state, job, workerId, getFingerprints(workerId), now);
+              LeasedJob lease = describeLease(state, job, now);
+              addSentProofs(job, lease.reportedProofs());
               return Optional.of(lease);
             });
     return leased.isPresent() ? leased.get().readJob(access) : null;
+  }
+
+  private LeasedJob describeLease(ControllerState state, Job job, Instant now) {
+    return LeasedJob.of(
+        state, job, FindingPolicy.of(state, configuration.get(), now), getDowntimes(state, now));
+  }
+
+  private void addSentProofs(Job job, List<Long> proofHashes) {
+    sentProofs.computeIfAbsent(job.id(), unused -> new HashSet<>()).addAll(proofHashes);
+  }
+
+  private Optional<ReplayJob> leaseSpeculativeJob(ControllerState state, String workerId) {
+    Instant now = access.getTime();
+    matchSpeculations(state);
+    return speculations
+        .findJob(job -> selector.maySpeculate(state, job, now))
+        .map(
+            job -> {
+              LeasedJob lease = describeLease(state, job, now);
+              Bytes candidate =
+                  speculations.leaseJob(
+                      job,
+                      new SpeculativeJobs.Lease(
+                          workerId, getFingerprints(workerId), lease.reportedProofs()));
+              return lease.toReplayJob(candidate, null);
+            });
+  }
+
+  private void matchSpeculations(ControllerState state) {
+    Instant now = access.getTime();
+    speculations.matchQueuedJobs(
+        state,
+        (job, lease) -> {
+          extendLease(state, job, lease.workerId(), lease.buildFingerprints(), now);
+          addSentProofs(job, lease.reportedProofs());
+          selector.recordTransfer(job, now);
+        },
+        now);
+  }
+
+  /** Returns empty if {@code leasedId} is that of a speculation that no queued job matches. */
+  private Optional<Long> findQueuedJobId(ControllerState state, long leasedId) {
+    if (!ReplayJob.isSpeculativeId(leasedId)) {
+      return Optional.of(leasedId);
+    }
+    matchSpeculations(state);
+    return speculations.findQueuedJobId(state, leasedId);
+  }
+
+  /** As {@link #findQueuedJobId}, and throws while the candidate may still change. */
+  private Optional<Long> findFinalJobId(long leasedId) throws IOException {
+    return access.callLocked(
+        state -> {
+          Optional<Long> jobId = findQueuedJobId(state, leasedId);
+          speculations.requireFinalCandidate(leasedId);
+          return jobId;
+        });
   }
 
   @Override
   public LeaseStatus renewLease(String workerId, long jobId) throws IOException {
     return access.callLocked(
         state -> {
-          Job job = state.getJobs().findJob(jobId).orElse(null);
+          Job job = findQueuedJobId(state, jobId).flatMap(state.getJobs()::findJob).orElse(null);
           if (job == null) {
-            return LeaseStatus.RENEWED;
+            return speculations.isCancelled(jobId) ? LeaseStatus.PREEMPTED : LeaseStatus.RENEWED;
           }
           Instant now = access.getTime();
-          SlotUsage.LeaseId lease = extendLease(state, job, workerId, now);
+          SlotUsage.LeaseId lease =
+              extendLease(state, job, workerId, getFingerprints(workerId), now);
           if (usage.isPreemptible(job, now) && selector.hasPreemptingJob(state, job, now)) {
             usage.recordPreemption(state, job, lease, now);
           } else if (selector.tryPreemptForAnomaly(state, job, lease, now)) {
@@ -182,9 +249,13 @@ final class LeaseService implements ReplayQueue {
   }
 
   private SlotUsage.LeaseId extendLease(
-      ControllerState state, Job job, String workerId, Instant now) {
+      ControllerState state,
+      Job job,
+      String workerId,
+      Map<String, Long> fingerprints,
+      Instant now) {
     boolean running = leases.isLeased(job.id());
-    leases.extendLease(job, workerId, getFingerprints(workerId), now);
+    leases.extendLease(job, workerId, fingerprints, now);
     if (!running) {
       selector.recordStart(state, job, now);
     }
@@ -211,9 +282,10 @@ final class LeaseService implements ReplayQueue {
   }
 
   @Override
-  public void previewProof(String workerId, long jobId, Proof proof, Candidate candidate)
+  public void previewProof(String workerId, long leasedId, Proof proof, Candidate candidate)
       throws IOException {
-    if (!access.callLocked(state -> state.hasFormat(4))) {
+    Long jobId = findFinalJobId(leasedId).orElse(null);
+    if (jobId == null || !access.callLocked(state -> state.hasFormat(4))) {
       return;
     }
     Map<String, Long> fingerprints =
@@ -230,8 +302,12 @@ final class LeaseService implements ReplayQueue {
   }
 
   @Override
-  public void completeJob(String workerId, long jobId, Verdict verdict, ReplayInputs inputs)
+  public void completeJob(String workerId, long leasedId, Verdict verdict, ReplayInputs inputs)
       throws IOException {
+    Long jobId = findFinalJobId(leasedId).orElse(null);
+    if (jobId == null) {
+      return;
+    }
     if (verdict instanceof Verdict.Reproduced confirmed
         && access.callLocked(state -> repeatsClosedReport(state, jobId, confirmed))) {
       // The lease expires, and the next replay makes a complete proof.
@@ -375,6 +451,8 @@ final class LeaseService implements ReplayQueue {
     access.runLocked(
         state -> {
           Instant now = access.getTime();
+          matchSpeculations(state);
+          speculations.removeExpired(state, now);
           List<Job> released =
               leases.expireLeases(
                   state.getJobs(), (workerId, lease) -> isExpired(workerId, lease, now), now);

@@ -93,11 +93,20 @@ final class Reservations {
     return true;
   }
 
-  /** Matches by accesses, because assembly can find that a complete offer's traces are partial. */
+  boolean containsWitness(Witness witness) {
+    return reservations.values().stream()
+        .map(Reservation::witness)
+        .anyMatch(matchAccesses(witness));
+  }
+
+  /** Assembly can find that a complete offer's traces are partial, so keys do not match. */
+  private static Predicate<Witness> matchAccesses(Witness witness) {
+    return reserved ->
+        reserved.first().equals(witness.first()) && reserved.second().equals(witness.second());
+  }
+
   void releaseWitness(Witness witness) {
-    Predicate<Witness> matches =
-        reserved ->
-            reserved.first().equals(witness.first()) && reserved.second().equals(witness.second());
+    Predicate<Witness> matches = matchAccesses(witness);
     reservations.values().removeIf(reservation -> matches.test(reservation.witness()));
     for (Quota quota : EnumSet.complementOf(EnumSet.of(Quota.REPEATED_INCOMPLETE))) {
       getUsage(quota).removeWitnesses(matches);

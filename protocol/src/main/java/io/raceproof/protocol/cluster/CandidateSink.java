@@ -13,4 +13,11 @@ public interface CandidateSink {
    * incomplete because the queue and its overflow are full.
    */
   void submitCandidate(PackedCandidate candidate) throws IOException;
+
+  /**
+   * Lets a sandbox start on {@code candidate}, which still waits for a delivery that may never
+   * come. That replay counts only if {@link #submitCandidate} brings the same bytes. A sink may
+   * ignore the call, and a controller of an earlier release refuses it.
+   */
+  default void submitSpeculativeCandidate(PackedCandidate candidate) throws IOException {}
 }

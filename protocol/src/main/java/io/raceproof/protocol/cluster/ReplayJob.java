@@ -75,6 +75,11 @@ public record ReplayJob(
         List.of());
   }
 
+  /** Whether {@code jobId} is that of {@link CandidateSink#submitSpeculativeCandidate}. */
+  public static boolean isSpeculativeId(long jobId) {
+    return jobId < 0;
+  }
+
   /** Returns {@code verdict}, or an inconclusive one if the controller would report an anomaly. */
   public Verdict restrictVerdict(Verdict verdict, Reporting reporting) {
     Assessment assessment =

@@ -13,6 +13,7 @@ import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.finding.Decision;
 import io.raceproof.protocol.finding.Evidence;
 import io.raceproof.protocol.finding.FindingState;
+import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.Reporting;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.finding.Verdict;
@@ -69,6 +70,7 @@ public final class SandboxWorker implements AutoCloseable {
   private static final long RETRY_INTERVAL_MILLIS = 500;
   private static final long HOST_RETRY_INTERVAL_MILLIS = 5000;
   private static final int MAX_DELIVERY_ATTEMPTS = 60;
+  private static final int MAX_PREVIEW_ATTEMPTS = 16;
 
   private final String workerId;
   private final ReplayQueue queue;
@@ -192,7 +194,7 @@ public final class SandboxWorker implements AutoCloseable {
       LeasedJob leased = new LeasedJob(job, candidate);
       waitingJobIds.add(job.jobId());
       if (conflicts.admitJob(candidate.witness(), leased)) {
-        startJob(leased, slots.takeSlot(listConflictServices(candidate), listServices(candidate)));
+        startJob(leased, takeSlot(candidate));
       }
     }
   }
@@ -204,6 +206,10 @@ public final class SandboxWorker implements AutoCloseable {
       LOGGER.debug("cannot lease a replay job", e);
       return null;
     }
+  }
+
+  private Sandbox takeSlot(Candidate candidate) {
+    return slots.takeSlot(listConflictServices(candidate), listServices(candidate));
   }
 
   /** Every replay runs these, and that of an inert key no others. */
@@ -361,10 +367,28 @@ public final class SandboxWorker implements AutoCloseable {
           && Reporting.PROVEN.deriveState(reproduced.proof().assessment(), Decision.UNDECIDED)
               == FindingState.CONFIRMED
           && slots.isOpen(slot)) {
-        queue.previewProof(workerId, leased.job.jobId(), reproduced.proof(), early.candidate());
+        deliverPreview(leased.job, reproduced.proof(), early.candidate());
       }
     } catch (IOException | RuntimeException e) {
       LOGGER.debug("the report of job " + leased.job.jobId() + " waits for its verdict", e);
+    } catch (InterruptedException closing) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** The leader refuses the preview of a speculative job until its candidate is final. */
+  private void deliverPreview(ReplayJob job, Proof proof, Candidate candidate)
+      throws IOException, InterruptedException {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        queue.previewProof(workerId, job.jobId(), proof, candidate);
+        return;
+      } catch (IOException e) {
+        if (!ReplayJob.isSpeculativeId(job.jobId()) || attempt == MAX_PREVIEW_ATTEMPTS) {
+          throw e;
+        }
+        Thread.sleep(RETRY_INTERVAL_MILLIS);
+      }
     }
   }
 
@@ -416,6 +440,12 @@ public final class SandboxWorker implements AutoCloseable {
       conflicts
           .finishJob(witness)
           .ifPresentOrElse(next -> startJob(next, slot), () -> slots.returnSlot(slot));
+      return;
+    }
+    if (ReplayJob.isSpeculativeId(finished.job.jobId()) && !slots.isOpen(slot)) {
+      // The job of its final candidate may be waiting behind it.
+      conflicts.finishJob(witness).ifPresent(next -> startJob(next, takeSlot(next.candidate)));
+      slots.returnSlot(slot);
       return;
     }
     // A preemption frees the slot for other work, so the leases of the waiting jobs must expire

@@ -158,6 +158,26 @@ class SandboxFailureIT {
   }
 
   @Test
+  void jobBehindACancelledSpeculationKeepsItsLeaseAndRuns() throws IOException {
+    FixedQueue queue = new FixedQueue();
+    queue.addJob(-2);
+    queue.addJob(2);
+    AtomicReference<Configuration> configuration =
+        new AtomicReference<>(createConfiguration(TIMEOUT.multipliedBy(2), "sleep", "600"));
+    try (SandboxWorker worker = createWorker(queue, configuration, options.withSlotCount(2))) {
+      worker.start();
+      await().atMost(TIMEOUT).until(() -> findSleep().isPresent());
+      await().atMost(TIMEOUT).until(() -> queue.renewedJobIds.contains(2L));
+      configuration.set(createConfiguration(TIMEOUT, "false"));
+
+      queue.preemptedJobId = -2;
+
+      await().atMost(TIMEOUT).until(() -> queue.completedJobIds.contains(2L));
+      assertThat(queue.completedJobIds).containsExactly(2L);
+    }
+  }
+
+  @Test
   void serviceThatHungAtStartUpIsNotStartedAgain() {
     // Each start prints a different line.
     Configuration configuration =

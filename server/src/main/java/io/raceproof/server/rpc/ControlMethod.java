@@ -129,7 +129,7 @@ public record ControlMethod(Method method) {
   /** Returns the queue in which the leader parses and serves this method, if it is bulk work. */
   public Optional<RequestQueue> findQueue(BulkQueues queues) {
     return switch (method.getName()) {
-      case "submitCandidate" -> Optional.of(queues.candidates());
+      case "submitCandidate", "submitSpeculativeCandidate" -> Optional.of(queues.candidates());
       case "offerWitnesses" -> Optional.of(queues.offers());
       case "reportReaderSites" -> Optional.of(queues.readerSites());
       default -> Optional.empty();
@@ -140,7 +140,8 @@ public record ControlMethod(Method method) {
   private Duration getTimeout() {
     return switch (method.getName()) {
       case "sendHeartbeat", "reportNode", "renewLease" -> Duration.ofSeconds(10);
-      case "submitCandidate", "offerWitnesses", "reportReaderSites" -> Duration.ofSeconds(20);
+      case "submitCandidate", "submitSpeculativeCandidate", "offerWitnesses", "reportReaderSites" ->
+          Duration.ofSeconds(20);
       case "addController", "addControllerOnce", "removeController", "removeControllerOnce" ->
           Duration.ofMinutes(2);
       case "previewProof", "completeJob", "getBundle" -> Duration.ofSeconds(20);
