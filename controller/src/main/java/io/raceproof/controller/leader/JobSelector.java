@@ -54,9 +54,12 @@ final class JobSelector {
 
   /**
    * A likely proof starts several JVMs at once, so background jobs leave it the cores of this many
-   * further slots. They keep as many slots as they leave free.
+   * further slots.
    */
   private static final int SLOTS_PER_NEW_ANOMALY = 4;
+
+  /** Background jobs may always use one in this many slots, and at least one. */
+  private static final int SLOTS_PER_GUARANTEED_SLOT = 16;
 
   /** From this many waiting jobs of one tier, a new bug would wait too long for its turn. */
   private static final int LONG_TIER_JOB_COUNT = 128;
@@ -90,15 +93,17 @@ final class JobSelector {
 
   /**
    * A straggler with an anomaly precedes all but new anomalies, unless its worker proves other jobs
-   * at normal speed or the slots are congested. Other ones get only idle slots.
+   * at normal speed or the slots are congested. Other ones get only idle slots. Under congestion, a
+   * slot that a backlog must leave free is not idle.
    */
   Optional<Job> selectJob(ControllerState state, Request request) {
     index.addNewJobs(state, request.now());
     Optional<JobRank> waiting = selectWaitingJob(state, request);
     Optional<Job> straggler =
         waiting
-                .filter(rank -> rank.tier() == JobTier.NEW_ANOMALY || usage.isCongested())
-                .isPresent()
+                .map(rank -> rank.tier() == JobTier.NEW_ANOMALY || usage.isCongested())
+                .orElseGet(
+                    () -> usage.isCongested() && index.countJobs(JobTier.LIKELY_HARMLESS) > 0)
             ? Optional.empty()
             : selectStraggler(state, request, /* idle= */ waiting.isEmpty());
     if (straggler.isPresent()) {
@@ -252,7 +257,7 @@ final class JobSelector {
     int reservedCount = slotCount / SLOTS_PER_RESERVED_SLOT;
     int backgroundLimit =
         Math.max(
-            reservedCount,
+            Math.max(1, slotCount / SLOTS_PER_GUARANTEED_SLOT),
             slotCount - reservedCount - SLOTS_PER_NEW_ANOMALY * shares.countNewAnomalyLeases());
     if (reservedCount > 0 && shares.countBackgroundLeases() >= backgroundLimit) {
       tiers.removeIf(JobTier::isBackground);

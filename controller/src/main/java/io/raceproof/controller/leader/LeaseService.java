@@ -225,9 +225,13 @@ final class LeaseService implements ReplayQueue {
   public LeaseStatus renewLease(String workerId, long jobId) throws IOException {
     return access.callLocked(
         state -> {
-          Job job = findQueuedJobId(state, jobId).flatMap(state.getJobs()::findJob).orElse(null);
+          Optional<Long> queuedId = findQueuedJobId(state, jobId);
+          Job job = queuedId.flatMap(state.getJobs()::findJob).orElse(null);
           if (job == null) {
-            return speculations.isCancelled(jobId) ? LeaseStatus.PREEMPTED : LeaseStatus.RENEWED;
+            return speculations.isCancelled(jobId)
+                    || queuedId.filter(id -> leases.listLosers(id).contains(workerId)).isPresent()
+                ? LeaseStatus.PREEMPTED
+                : LeaseStatus.RENEWED;
           }
           Instant now = access.getTime();
           SlotUsage.LeaseId lease =
@@ -274,6 +278,7 @@ final class LeaseService implements ReplayQueue {
     Instant now = access.getTime();
     Instant startedAt = findLeaseId(job, workerId).map(SlotUsage.LeaseId::startedAt).orElse(now);
     drainRate.recordVerdict(now);
+    leases.recordWinner(job.id(), workerId, now);
     selector.recordVerdict(state, job, verdict, Duration.between(startedAt, now), now);
     findLeaseId(job, workerId)
         .ifPresent(
@@ -452,7 +457,8 @@ final class LeaseService implements ReplayQueue {
         state -> {
           Instant now = access.getTime();
           matchSpeculations(state);
-          speculations.removeExpired(state, now);
+          speculations.removeExpired(
+              id -> state.getJobs().findJob(id).isEmpty() && leases.listLosers(id).isEmpty(), now);
           List<Job> released =
               leases.expireLeases(
                   state.getJobs(), (workerId, lease) -> isExpired(workerId, lease, now), now);

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +27,15 @@ import java.util.stream.Stream;
 final class LeaseTable {
   static final Duration LEASE_TIMEOUT = Duration.ofSeconds(10);
   static final Duration MIN_BACKUP_DELAY = Duration.ofSeconds(8);
+
+  /** A report's validation starts every process of its traces, so a deep job is long anywhere. */
+  static final Duration BACKUP_DELAY_PER_PROCESS = Duration.ofSeconds(4);
+
+  /** Leaves a deep job's backup half of the deadline for a report. */
+  static final Duration MAX_PROCESS_BACKUP_DELAY = Duration.ofSeconds(150);
+
   private static final int PROOF_SAMPLE_COUNT = 32;
+  private static final Duration LOSER_RETENTION = Duration.ofMinutes(1);
   private static final int IMMEDIATE_RETRY_COUNT = 2;
   private static final Duration FIRST_RETRY_DELAY = Duration.ofSeconds(5);
   private static final int MAX_RETRY_DOUBLING_COUNT = 10;
@@ -47,6 +56,11 @@ final class LeaseTable {
 
   /** By worker id, the end of its last proof that was no straggler. */
   private final Map<String, Instant> fastProofTimes = new HashMap<>();
+
+  private record Losers(Set<String> workerIds, Instant endedAt) {}
+
+  /** By the id of a job that has just ended, the other workers that still run it. */
+  private final Map<Long, Losers> losersByJobId = new HashMap<>();
 
   /** As of the last {@link #expireLeases}. */
   private List<LeasedJob> stragglers = List.of();
@@ -121,6 +135,22 @@ final class LeaseTable {
     }
   }
 
+  /** Notes that the verdict of {@code workerId} makes the other replays of the job pointless. */
+  void recordWinner(long jobId, String workerId, Instant now) {
+    LeasedJob leased = leasedJobs.get(jobId);
+    Set<String> others = new HashSet<>(leased == null ? Set.of() : leased.leasesByWorker.keySet());
+    others.remove(workerId);
+    if (!others.isEmpty()) {
+      losersByJobId.putIfAbsent(jobId, new Losers(others, now));
+    }
+  }
+
+  /** Returns the workers that still ran the job when another's verdict arrived. */
+  Set<String> listLosers(long jobId) {
+    Losers losers = losersByJobId.get(jobId);
+    return losers == null ? Set.of() : losers.workerIds;
+  }
+
   void recordProof(String workerId, Lease lease, Instant now) {
     if (lease.startedAt().plus(getBackupDelay()).isAfter(now)) {
       fastProofTimes.put(workerId, now);
@@ -179,6 +209,7 @@ final class LeaseTable {
   List<Job> expireLeases(JobTable jobs, BiPredicate<String, Lease> isExpired, Instant now) {
     Instant cutoff = now.minus(getBackupDelay());
     fastProofTimes.values().removeIf(cutoff::isAfter);
+    losersByJobId.values().removeIf(losers -> losers.endedAt.plus(LOSER_RETENTION).isBefore(now));
     expiries.keySet().removeIf(jobId -> jobs.findJob(jobId).isEmpty());
     List<Job> released = new ArrayList<>();
     for (LeasedJob leased : List.copyOf(leasedJobs.values())) {
@@ -205,12 +236,21 @@ final class LeaseTable {
     }
     stragglers =
         leasedJobs.values().stream()
-            .filter(
-                leased ->
-                    leased.leasesByWorker.values().stream()
-                        .allMatch(lease -> lease.startedAt().isBefore(cutoff)))
+            .filter(leased -> hasStartedBefore(leased, cutoff))
+            .filter(leased -> hasStartedBefore(leased, now.minus(computeMinDuration(leased.job))))
             .toList();
     return released;
+  }
+
+  private static boolean hasStartedBefore(LeasedJob leased, Instant cutoff) {
+    return leased.leasesByWorker.values().stream()
+        .allMatch(lease -> lease.startedAt().isBefore(cutoff));
+  }
+
+  private static Duration computeMinDuration(Job job) {
+    return Collections.min(
+        List.of(
+            BACKUP_DELAY_PER_PROCESS.multipliedBy(job.processCount()), MAX_PROCESS_BACKUP_DELAY));
   }
 
   private static Expiries createExpiries(int count, Instant now) {

@@ -40,6 +40,12 @@ final class OfferPolicy {
   /** An expiring sample is assembled if the sandboxes will reach it within this time. */
   static final Duration MAX_SAMPLE_WAIT = Duration.ofMinutes(5);
 
+  /**
+   * With this many deferred classes, some sample would always retain the logs for minutes, and each
+   * change of the map would replay that much.
+   */
+  static final int MAX_RETAINED_SAMPLE_BACKLOG = 256;
+
   private static final long SAMPLE_MILLIS = 10_000;
   private static final long DEFERRED_MILLIS = 1000;
   private static final long COUNTED_MILLIS = 2000;
@@ -153,7 +159,7 @@ final class OfferPolicy {
         && Job.isExpiring(offer.witness(), now)
         && capacity.canAdmitExpiringSample(
             drainRate.predictVerdictCount(MAX_SAMPLE_WAIT, now), reservations.getCount())
-        && reservations.tryReserve(offer, Quota.EXPIRING_SAMPLE, now);
+        && reservations.tryReserve(offer, Quota.SAMPLE, now);
   }
 
   /**
@@ -230,10 +236,18 @@ final class OfferPolicy {
                         .filter(job -> job.priority() == priority)
                         .count()
                     < MAX_JOBS_PER_SIGNATURE);
+    boolean represented = first && representatives.findNovelty(state, witness, now) != Novelty.CODE;
     Quota quota =
-        recent && priority == Priority.NEW_ANOMALY ? Quota.RECENT_ANOMALY : Quota.OTHER_REPLAY;
+        represented
+            ? Quota.SAMPLE
+            : recent && priority == Priority.NEW_ANOMALY
+                ? Quota.RECENT_ANOMALY
+                : Quota.OTHER_REPLAY;
     if (admitted && reservations.tryReserve(offer, quota, now)) {
       return ACCEPTED;
+    }
+    if (represented && untested.getDeferredCount() >= MAX_RETAINED_SAMPLE_BACKLOG) {
+      return deferSample(witness, now);
     }
     if (priority == Priority.RESAMPLE
         && !classHistory.isUntested()

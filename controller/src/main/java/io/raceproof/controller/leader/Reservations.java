@@ -35,8 +35,8 @@ final class Reservations {
     OTHER_REPLAY(64),
     /** A second witness of an untested class that is in the queue. */
     SPARE_REPLAY(16),
-    /** A class that waits behind similar ones, and whose witness is about to expire. */
-    EXPIRING_SAMPLE(16),
+    /** An untested class whose code has a representative. New code has the quota above. */
+    SAMPLE(64),
     /** A class with a verdict, while the queue is long. */
     RESAMPLE(8),
     /** Incomplete witnesses of classes that no finding shows. */

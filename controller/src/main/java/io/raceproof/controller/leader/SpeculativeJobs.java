@@ -136,8 +136,9 @@ final class SpeculativeJobs {
     }
   }
 
-  void removeExpired(ControllerState state, Instant now) {
-    jobIdsBySpeculativeId.values().removeIf(id -> state.getJobs().findJob(id).isEmpty());
+  /** {@code hasEnded} tests the id of a queued job. */
+  void removeExpired(Predicate<Long> hasEnded, Instant now) {
+    jobIdsBySpeculativeId.values().removeIf(hasEnded);
     cancellationTimes.values().removeIf(now.minus(CANCELLATION_RETENTION)::isAfter);
   }
 

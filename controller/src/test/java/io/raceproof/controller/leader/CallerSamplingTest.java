@@ -16,8 +16,10 @@ import io.raceproof.protocol.witness.ConsultedReaders;
 import io.raceproof.protocol.witness.SampleGroups;
 import io.raceproof.protocol.witness.Witness;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -74,6 +76,21 @@ class CallerSamplingTest {
     leader.advanceSeconds(ageSeconds);
 
     assertThat(leader.offerWitness(sample).accepted()).isEqualTo(expected);
+  }
+
+  @Test
+  void samplesLeaveTheAssembliesToNewCodeAndTheirBacklogRetainsNoLog() throws IOException {
+    addRepresentative();
+    List<OfferDecision> refusals = new ArrayList<>();
+    while (refusals.size() <= OfferPolicy.MAX_RETAINED_SAMPLE_BACKLOG) {
+      Optional.of(leader.offerWitness(createSample(CODE_GROUP_ID, CALLER_GROUP_ID)))
+          .filter(decision -> !decision.accepted())
+          .ifPresent(refusals::add);
+    }
+
+    assertThat(refusals.get(0).retained()).isTrue();
+    assertThat(refusals.get(refusals.size() - 1).retained()).isFalse();
+    assertThat(leader.offerWitness(createWitness(Anomaly.NONE)).accepted()).isTrue();
   }
 
   @Test

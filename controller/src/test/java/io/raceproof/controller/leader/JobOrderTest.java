@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -95,6 +96,53 @@ class JobOrderTest {
     assertThat(refuteJob()).isEqualTo(bug);
     leader.completeJob(first, REFUTED);
     assertThat(leader.leaseJob()).isNotNull();
+  }
+
+  @Test
+  void waveOfNewAnomaliesLeavesLikelyHarmlessJobsOneSlotIn16() throws IOException {
+    for (int index = 0; index < 16; index++) {
+      leader.reportWorker("worker-" + index, 1);
+    }
+    for (int signature = 1; signature <= 20; signature++) {
+      submitJob(
+          createAnomaly(signature),
+          Samples.SERVICE,
+          signature <= 6 ? ConflictHints.NONE : LIKELY_HARMLESS);
+    }
+
+    int leaseCount = 0;
+    while (leader.leaseJob(Samples.SERVICE) != null) {
+      leaseCount++;
+    }
+
+    assertThat(leaseCount).isEqualTo(6 + 2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, false, 41", "80, false, 151", "10, true, 200"})
+  void deepJobGetsItsBackupLaterAndNoneFromTheSlotsThatABacklogLeavesFree(
+      int processCount, boolean hasBacklog, int expectedSeconds) throws IOException {
+    ReplayQueue queue = leader.getService(ReplayQueue.class);
+    submitJob(createAnomaly(1), Samples.SERVICE, ConflictHints.NONE, processCount);
+    ReplayJob deep = leader.leaseJob();
+    List<ReplayJob> running = new ArrayList<>(List.of(deep));
+    if (hasBacklog) {
+      submitJob(createAnomaly(2), Samples.SERVICE, LIKELY_HARMLESS);
+      submitJob(createAnomaly(3), Samples.SERVICE, LIKELY_HARMLESS);
+      running.add(leader.leaseJob());
+    }
+
+    int seconds = 0;
+    do {
+      for (ReplayJob job : running) {
+        queue.renewLease(TestLeader.WORKER, job.jobId());
+      }
+      leader.reportWorker(TestLeader.WORKER, 1);
+      leader.reportWorker("second", 1);
+      leader.advanceSeconds(1);
+    } while (++seconds < 200 && (seconds < 35 || queue.leaseJob("second", Set.of()) == null));
+
+    assertThat(seconds).isEqualTo(expectedSeconds);
   }
 
   @Test
@@ -354,6 +402,11 @@ class JobOrderTest {
   }
 
   private void submitJob(Witness witness, String service, ConflictHints hints) throws IOException {
+    submitJob(witness, service, hints, /* processCount= */ 1);
+  }
+
+  private void submitJob(Witness witness, String service, ConflictHints hints, int processCount)
+      throws IOException {
     PackedCandidate packed =
         PackedCandidate.of(Samples.createCandidate(witness, service, "build-1"));
     ConflictSummary conflict = packed.conflict();
@@ -369,7 +422,7 @@ class JobOrderTest {
                     conflict.lineageId(),
                     conflict.buildId(),
                     conflict.endpointPairId(),
-                    conflict.processCount(),
+                    processCount,
                     conflict.sites(),
                     hints),
                 List.of(),

@@ -297,6 +297,9 @@ class ReplaySchedulingTest {
     assertThat(queue.leaseJob("third", Set.of())).isNull();
     queue.completeJob("second", job.jobId(), Samples.createConfirmed("cause"), ReplayInputs.NONE);
     assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.CONFIRMED);
+    leader.advanceSeconds(2);
+    assertThat(queue.renewLease("slow", job.jobId())).isEqualTo(ReplayQueue.LeaseStatus.PREEMPTED);
+    assertThat(queue.renewLease("second", job.jobId())).isEqualTo(ReplayQueue.LeaseStatus.RENEWED);
   }
 
   @Test
