@@ -379,6 +379,11 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | operations-9 | A restore brings back ended emitters, which block reports | Open | `open/operator/restore-after-deploy` | [restore-revives-emitters](bugs/restore-revives-emitters.md) |
 | operations-10 | A delayed `drain` undoes a later `undrain` | Fixed | `MembershipTest`, `finds/operator/repeated-drain` | [repeated-command](bugs/repeated-command.md) |
 | operations-11 | One invalid `include` file keeps any node from restarting | Open | `open/operator/restart-with-invalid-include` | [invalid-include-blocks-restarts](bugs/invalid-include-blocks-restarts.md) |
+| overload-1 | A refunded duplicate stays a report if its second replay is inconclusive, as after a worker's pause | Open | `open/history/paused-recheck` | |
+| overload-2 | A worker's pause leaves a real double charge `inconclusive` for good | Fixed | `SandboxFailureIT.jobThatTimesOutDuringAPauseGetsNoVerdict`, `finds/history/paused-validation`, `finds/history/paused-worker` | [paused-worker](bugs/paused-worker.md) |
+| overload-3 | After a controller outage of over two minutes, its double charges are only anomalies | Open | `open/history/controller-outage` | |
+| overload-4 | A race that is replayed while two collectors are down stays an anomaly after they return | Fixed | `ReplacedCollectorTest`, `finds/history/two-absent-collectors` | [replaced-collector-blocked-replays](bugs/replaced-collector-blocked-replays.md) |
+| overload-5 | After one collector's loss, a hot row that fits the heap is evicted | Open | `open/history/hot-row-takeover` | |
 | review-1 | All ingestion stalls when a long replay of the log ends | Fixed | `AnalysisCostTest` | [slow-analysis-withheld-credits](bugs/slow-analysis-withheld-credits.md) |
 | review-2 | A batch that was never sent retains an hour of log | Fixed | `RetentionTest` | [unbounded-log-pins](bugs/unbounded-log-pins.md) |
 | review-3 | A late batch during a join rebuilds all partitions | Fixed | `RetentionTest` | [unbounded-log-pins](bugs/unbounded-log-pins.md) |

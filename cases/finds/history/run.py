@@ -14,7 +14,7 @@ SCRIPT_DIRECTORY = pathlib.Path(__file__).resolve().parent
 
 
 def list_cases():
-    for file_name in ("shop_cases.py", "core_cases.py", "shop_soak.py"):
+    for file_name in ("shop_cases.py", "core_cases.py", "shop_soak.py", "overload_cases.py"):
         for node in ast.parse((SCRIPT_DIRECTORY / file_name).read_text()).body:
             if isinstance(node, ast.FunctionDef) and node.decorator_list:
                 yield node.name.removeprefix("run_").replace("_", "-"), ast.get_docstring(node)
@@ -34,8 +34,10 @@ def run_case(options):
         import shop_build
         import shop_cases
         import shop_harness
-        import core_cases, shop_soak  # register their cases
-        shop = shop_harness.Shop(product, shop_build.build_jar(directory / "build"), directory, options.base_port)
+        import overload_harness
+        import core_cases, overload_cases, shop_soak  # register their cases
+        is_overload_case = shop_cases.CASES[options.case].__module__ == overload_cases.__name__
+        shop = (overload_harness.LoadedShop if is_overload_case else shop_harness.Shop)(product, shop_build.build_jar(directory / "build"), directory, options.base_port)
         shop.seed, shop.seconds = options.seed, options.seconds
         bug = shop_cases.CASES[options.case](shop, options.control)
         print(f"BUG: {bug}" if bug else "HELD")
@@ -61,7 +63,7 @@ if __name__ == "__main__":
     parser.add_argument("--control", action="store_true", help="leave the trigger out")
     parser.add_argument("--list", action="store_true")
     parser.add_argument("--seed", type=int, default=1, help="selects the faults of a soak")
-    parser.add_argument("--seconds", type=int, default=300, help="the duration of a soak's faults")
+    parser.add_argument("--seconds", type=int, default=300, help="the duration of a soak's faults, or an overload case's final wait for a verdict")
     parser.add_argument("--keep", action="store_true", help="keep the logs and data directories")
     arguments = parser.parse_args()
     descriptions = dict(list_cases())

@@ -149,8 +149,9 @@ public final class Server {
     String reply;
     try (Jedis redis = pool.getResource()) {
       reply =
-          switch (path[1]) {
+          switch (path[1].split("-")[0]) {
             case "price" -> String.valueOf(redis.get("prices:" + path[2]));
+            case "count" -> countSale(redis, path[2], body);
             case "hit" -> String.valueOf(redis.incr("hits:" + path[2]));
             case "report" -> String.valueOf(redis.rpush("tasks", "report " + body));
             case "settle" -> settleCharge(redis, path[2], body);
@@ -167,5 +168,13 @@ public final class Server {
       exchange.sendResponseHeaders(status, bytes.length);
       exchange.getResponseBody().write(bytes);
     }
+  }
+
+  /** Correct: the read decides nothing. Each suffix of "count-" is another endpoint. */
+  private static String countSale(Jedis redis, String id, String delayMillis) throws Exception {
+    redis.get("sales:" + id);
+    Thread.sleep(Long.parseLong(delayMillis));
+    redis.incrBy("sales:" + id, 2);
+    return "ok";
   }
 }
