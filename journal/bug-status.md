@@ -448,6 +448,13 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | check-15 | A run may end while a process opens its first store connection, and a probe's other doubts are dropped | Open | None | [unanswered-probe](bugs/unanswered-probe.md) |
 | check-16 | A real bug, `artworkreferences`, was refuted in one of two runs | Open | `corpus/verify --set 6` | The cause is not shown |
 | check-17 | At a load average near 300, late batches left 16 of 45 bugs `incomplete` | Open | `corpus/verify --set 5` | The cause is not shown. A run at a load average near 100 reproduced 44 |
+| upgrades-1 | A fixed report is reopened and posted if the callee that fixed it cannot start | Fixed | `SliceSearchTest`, `finds/rollout/callee-refused-pull`, `finds/rollout/callee-start-failure`, `finds/rollout/hung-registry` | [rerun-with-a-stubbed-callee](bugs/rerun-with-a-stubbed-callee.md) |
+| upgrades-2 | Accepting one outcome marks another harm of the same run `fixed` | Fixed | `AcceptedOutcomeTest`, `finds/operator/accepted-bonus-fixes-loss` | [accepted-outcome-hides-harm](bugs/accepted-outcome-hides-harm.md) |
+| upgrades-3 | An accepted outcome hides another harm of the same run from the start | Fixed | `AcceptedOutcomeTest`, `finds/operator/accepted-bonus-hides-loss` | [accepted-outcome-hides-harm](bugs/accepted-outcome-hides-harm.md) |
+| upgrades-4 | The build of a stubbed callee is neither recorded nor pinned | Fixed | `BuildChoiceTest`, `finds/rollout/callee-recorded`, `finds/rollout/callee-canary` | [lost-pins](bugs/lost-pins.md) |
+| upgrades-5 | Only the shown proof pins a build | Fixed | `RerunBuildsTest`, `BuildChoiceTest`, `finds/rollout/hotfix-beside-canary`, `finds/rollout/reopened-canary`, `finds/rollout/upgraded-canary` | [lost-pins](bugs/lost-pins.md) |
+| upgrades-6 | A canary's return does not reopen its report | Fixed | `RerunBuildsTest`, `finds/rollout/canary-restart` | [lost-pins](bugs/lost-pins.md) |
+| upgrades-7 | A double charge that is queued during the upgrade is never posted | Open | `open/operator/charge-queued-in-upgrade` | [charge-queued-in-upgrade](bugs/charge-queued-in-upgrade.md) |
 
 ## Leads
 

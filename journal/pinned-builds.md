@@ -18,4 +18,6 @@ None but the last was built.
 
 An entry without a tag takes the canary as current, until every earlier instance of the stable image has been replaced. So there, any build is pinned while several are live.
 
+Pins first belonged to the last run, which [lost them](bugs/lost-pins.md) in four ways. They now accumulate in the report.
+
 A spurious rerun is now harmless, because it repeats the proof's own builds. The fingerprint's "another image is live" stays for reports that earlier releases stored without pins.

@@ -57,6 +57,18 @@ public final class ShopServer {
     return amount;
   }
 
+  /** A lost update of the balance. A first deposit also grants loyalty points. */
+  static long topUpWallet(Jedis redis, String id, long amount) throws Exception {
+    String stored = redis.get("wallet:" + id);
+    long balance = stored == null ? 0 : Long.parseLong(stored);
+    Thread.sleep(PAUSE_MILLIS);
+    redis.set("wallet:" + id, Long.toString(balance + amount));
+    if (stored == null) {
+      callGateway("/v1/charges", "{\"customer\":\"" + id + "\",\"amount\":5}");
+    }
+    return 0;
+  }
+
   /** Makes an acceptance depend on the balance. */
   static long reserveAmount(Jedis redis, String id, long amount) {
     if (Long.parseLong(redis.get("account:" + id)) < amount) {
@@ -173,6 +185,7 @@ public final class ShopServer {
       long result =
           switch (path[1]) {
             case "price" -> redis.strlen("prices:" + path[2]);
+            case "topup" -> topUpWallet(redis, path[2], amount);
             case "credit" -> creditAccount(redis, path[2], amount);
             case "reserve" -> reserveAmount(redis, path[2], amount);
             case "pay" -> payInvoice(redis, path[2], amount);

@@ -59,9 +59,20 @@ public final class Cards {
   private static void handleRequest(HttpExchange exchange) throws IOException {
     String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8).strip();
     String[] path = exchange.getRequestURI().getPath().split("/");
-    String response = "ok";
+    String response = path.length == 2 && path[1].equals("mode") ? Build.getMode() : "ok";
     if (path.length > 2 && System.getenv("UPSTREAM_URL") != null) {
-      response = forwardRequest(exchange, body);
+      boolean takesLock = Build.getMode().equals("locking-gateway") && path.length > 3;
+      String lockKey = "lock:card:" + path[2];
+      while (takesLock && redis.set(lockKey, "1", SetParams.setParams().nx().ex(60)) == null) {
+        sleepMillis(50);
+      }
+      try {
+        response = forwardRequest(exchange, body);
+      } finally {
+        if (takesLock) {
+          redis.del(lockKey);
+        }
+      }
     } else if (path.length > 2 && System.getenv("JDBC_URL") != null) {
       response = handleSqlRequest(exchange.getRequestMethod(), Integer.parseInt(path[2]), body);
     } else if (path.length > 2) {
@@ -114,8 +125,19 @@ public final class Cards {
     }
   }
 
-  private static long addFunds(String key, long amount) {
-    switch (SETTINGS.getProperty("cards.mode", Build.getMode())) {
+  /** With POLICY_URL, that service's build selects how a top-up is written. */
+  private static String getMode() throws IOException {
+    String url = System.getenv("POLICY_URL");
+    if (url == null) {
+      return SETTINGS.getProperty("cards.mode", Build.getMode());
+    }
+    try (InputStream input = URI.create(url + "/mode").toURL().openStream()) {
+      return new String(input.readAllBytes(), UTF_8);
+    }
+  }
+
+  private static long addFunds(String key, long amount) throws IOException {
+    switch (getMode()) {
       case "atomic":
         sleepMillis(100);
         return redis.incrBy(key, amount);

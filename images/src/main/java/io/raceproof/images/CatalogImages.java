@@ -98,13 +98,20 @@ public final class CatalogImages implements ImageStore {
   public Optional<String> findCurrentDigest(String service, ImageName catalogName)
       throws IOException {
     ImageName current = requireCurrentName(service, catalogName);
-    if (catalogName.qualifier().isEmpty() && Set.copyOf(listLiveQualifiers(service)).size() > 1) {
+    if (findUnstableBuild(service, catalogName).isPresent()) {
       return Optional.empty();
     }
     if (listDigests(current).isEmpty()) {
       refreshTag(current);
     }
     return findDigest(current);
+  }
+
+  @Override
+  public Optional<String> findUnstableBuild(String service, ImageName catalogName) {
+    return catalogName.qualifier().isEmpty() && Set.copyOf(listLiveQualifiers(service)).size() > 1
+        ? streamImageBuilds(service).reduce((earlier, later) -> later)
+        : Optional.empty();
   }
 
   private ImageName requireCurrentName(String service, ImageName catalogName) throws IOException {
@@ -206,10 +213,12 @@ public final class CatalogImages implements ImageStore {
   }
 
   private List<String> listLiveQualifiers(String service) {
+    return streamImageBuilds(service).map(build -> BuildId.parse(build).qualifier()).toList();
+  }
+
+  private Stream<String> streamImageBuilds(String service) {
     return liveBuilds.orElse(Map.of()).getOrDefault(service, List.of()).stream()
-        .map(build -> BuildId.parse(build).qualifier())
-        .filter(qualifier -> !qualifier.isEmpty())
-        .toList();
+        .filter(build -> !BuildId.parse(build).qualifier().isEmpty());
   }
 
   private Optional<String> findDigest(ImageName name) {

@@ -41,7 +41,7 @@ import java.util.stream.Stream;
 public final class HarmOracle {
   private final Context context;
   private final OutcomeJudge judge;
-  private final Predicate<Judgment.Anomalous> isOtherRace;
+  private final Exemptions exemptions;
 
   /** Many schedules end alike, and their experiments need not be repeated. */
   private final Map<Observation, Judgment> judgmentsByOutcome = new LinkedHashMap<>();
@@ -49,16 +49,12 @@ public final class HarmOracle {
   private final Map<Subject, Judgment> judgmentsBySubject = new HashMap<>();
 
   public HarmOracle(Trial trial, Declarations declarations, Laboratory laboratory) {
-    this(trial, declarations, laboratory, anomaly -> false);
+    this(trial, declarations, laboratory, Exemptions.NONE);
   }
 
-  /** A run is judged by a race that {@code isOtherRace} selects only if it shows no further one. */
   public HarmOracle(
-      Trial trial,
-      Declarations declarations,
-      Laboratory laboratory,
-      Predicate<Judgment.Anomalous> isOtherRace) {
-    this(trial, declarations, laboratory, Proofs.ALL, isOtherRace);
+      Trial trial, Declarations declarations, Laboratory laboratory, Exemptions exemptions) {
+    this(trial, declarations, laboratory, Proofs.ALL, exemptions);
   }
 
   HarmOracle(
@@ -66,8 +62,8 @@ public final class HarmOracle {
       Declarations declarations,
       Laboratory laboratory,
       Proofs proofs,
-      Predicate<Judgment.Anomalous> isOtherRace) {
-    this.isOtherRace = isOtherRace;
+      Exemptions exemptions) {
+    this.exemptions = exemptions;
     context =
         new Context(trial, declarations, laboratory, new Observer(trial, laboratory, declarations));
     judge = new OutcomeJudge(context, proofs);
@@ -113,12 +109,22 @@ public final class HarmOracle {
     Judgment judgment = judgeCells(suspect, raw, reusesJudgments);
     if (judgment instanceof Judgment.Harmless || judgment instanceof Judgment.Benign) {
       judgment = judgeHiddenDifference(suspect, raw).orElse(judgment);
+    } else if (exemptions.accepts(judgment)) {
+      judgment = findHarmBesideAcceptance(suspect, raw).orElse(judgment);
     }
     return isProven(judgment)
             || judgment instanceof Judgment.Harmless
             || judgment instanceof Judgment.Benign
         ? judgment
         : proveTimedOutEffect(raw).orElse(judgment);
+  }
+
+  /** Searches where {@link #judgeOutcome} does not: in no cell, and in the accepted cells. */
+  private Optional<Judgment> findHarmBesideAcceptance(Subject.Suspect suspect, Comparison raw) {
+    return Optional.ofNullable(exemptions.reportedHarm())
+        .flatMap(harm -> judge.findProvenHarm(compareMasked(context, suspect), harm))
+        .filter(exemptions::outweighsAcceptance)
+        .or(() -> judgeHiddenDifference(suspect, raw).filter(exemptions::outweighsAcceptance));
   }
 
   private Optional<Judgment> judgeHiddenDifference(Subject.Suspect suspect, Comparison raw) {
@@ -205,13 +211,23 @@ public final class HarmOracle {
     Set<Cell> explained = new HashSet<>();
     Judgment first = judgeUnexplained(observer, suspect, explained, withProofs);
     Judgment last = first;
-    while (last instanceof Judgment.Anomalous anomaly && isOtherRace.test(anomaly)) {
+    Judgment accepted = null;
+    while (last instanceof Judgment.Anomalous anomaly) {
+      if (!exemptions.isOtherRace().test(anomaly)) {
+        if (accepted == null ? !exemptions.accepts(last) : exemptions.outweighsAcceptance(last)) {
+          return last;
+        }
+        accepted = accepted == null ? last : accepted;
+      }
       if (!explained.addAll(judge.listCells(anomaly))) {
-        return first;
+        return accepted == null ? first : accepted;
       }
       last = judgeUnexplained(observer, suspect, explained, withProofs);
     }
-    return last instanceof Judgment.Harmless || last instanceof Judgment.Benign ? first : last;
+    if (accepted != null) {
+      return exemptions.outweighsAcceptance(last) ? last : accepted;
+    }
+    return last instanceof Judgment.Undecided ? last : first;
   }
 
   private Judgment judgeUnexplained(

@@ -23,6 +23,7 @@ import io.raceproof.oracle.proof.ProvenHarm;
 import io.raceproof.oracle.ranking.Ranker;
 import io.raceproof.protocol.finding.Assessment;
 import io.raceproof.protocol.finding.Diagnosis;
+import io.raceproof.protocol.finding.Harm;
 import io.raceproof.protocol.finding.OutcomeKey;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
@@ -112,6 +113,18 @@ final class OutcomeJudge {
     return judgeRace(createRace(comparison, violation, proofs), /* withRanking= */ false);
   }
 
+  /** Finds a proven violation of the kind {@code harm}, although another may outrank it. */
+  Optional<Judgment> findProvenHarm(Comparison comparison, Harm harm) {
+    new BenignDifferences(context).removeHarmlessDifferences(comparison);
+    return listSearches(comparison).stream()
+        .flatMap(search -> search.get().stream())
+        .filter(violation -> violation.kind().getHarm() == harm)
+        .map(violation -> createRace(comparison, violation, proofs))
+        .filter(race -> race.proof != null)
+        .findFirst()
+        .map(race -> judgeRace(race, /* withRanking= */ false));
+  }
+
   /** Returns {@code judgment} with the ranker's experiments included. */
   Judgment rankAnomaly(Judgment.Anomalous judgment) {
     return judgeRace(getRace(judgment), /* withRanking= */ true);
@@ -161,17 +174,7 @@ final class OutcomeJudge {
       return declared.or(() -> effect);
     }
     benign.removeHarmlessDifferences(comparison);
-    DoubleWins wins = new DoubleWins(comparison);
-    Optional<Race> named =
-        findLastingRace(
-            comparison,
-            benign,
-            applied,
-            List.of(
-                () -> wins.findViolation().stream().toList(),
-                () -> new LostWrites(comparison).streamViolations().toList(),
-                () -> new TimedLimits(wins).findViolation().stream().toList(),
-                () -> new WriteCycles(comparison).findViolation().stream().toList()));
+    Optional<Race> named = findLastingRace(comparison, benign, applied, listSearches(comparison));
     return named
         .filter(race -> race.proof != null)
         .or(() -> effect)
@@ -181,6 +184,15 @@ final class OutcomeJudge {
                 benign
                     .findRemainder(comparison)
                     .map(violation -> createRace(comparison, violation, applied)));
+  }
+
+  private static List<Supplier<List<Violation>>> listSearches(Comparison comparison) {
+    DoubleWins wins = new DoubleWins(comparison);
+    return List.of(
+        () -> wins.findViolation().stream().toList(),
+        () -> new LostWrites(comparison).streamViolations().toList(),
+        () -> new TimedLimits(wins).findViolation().stream().toList(),
+        () -> new WriteCycles(comparison).findViolation().stream().toList());
   }
 
   /**

@@ -55,7 +55,7 @@ final class RecordedLaboratory implements Laboratory {
             added.withFallback(record.declarations()),
             this,
             proofs,
-            anomaly -> false);
+            Exemptions.NONE);
     return oracle.completeJudgment(
         runs.keySet().stream()
             .map(Experiment::subject)

@@ -38,7 +38,11 @@ class ShownHarmTest {
             laboratory.createTrial(false, "balance:a7"),
             new Declarations(List.of(mails), List.of(), List.of()),
             laboratory,
-            anomaly -> skipsEffect && anomaly.diagnosis().resources().get(0).equals("welcomed:a7"));
+            new Exemptions(
+                anomaly ->
+                    skipsEffect && anomaly.diagnosis().resources().get(0).equals("welcomed:a7"),
+                anomaly -> false,
+                null));
 
     // Both requests read both keys before either writes.
     Judgment judgment = oracle.judgeRun(laboratory.listInterleavings(List.of(0, 0, 1, 1)).get(0));

@@ -88,7 +88,7 @@ final class LeaseService implements ReplayQueue {
           listPinnedBuilds(state, job),
           listReportedProofs(state, job),
           getSharedLengthLimits(state, job),
-          job.priority() == Priority.RERUN ? policy.listAcceptedOutcomeIds() : List.of(),
+          policy.listAcceptedOutcomeIds(),
           downtimes,
           state.hasFormat(4),
           state.getLaterCalls().getResults(job.witness()));
@@ -425,8 +425,7 @@ final class LeaseService implements ReplayQueue {
       return state.getRoster().listDeployedBuilds();
     }
     return state.getReports().findReport(job.groupId()).stream()
-        .flatMap(report -> report.listPinnedBuilds().stream())
-        .filter(build -> state.getRoster().listDeployedBuilds().contains(build))
+        .flatMap(report -> report.getPins().live().stream())
         .toList();
   }
 

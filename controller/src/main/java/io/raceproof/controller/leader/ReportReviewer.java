@@ -19,8 +19,8 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Revisits reports when the catalog gets a new build, a pinned build ends, or late events reach
- * their windows.
+ * Revisits reports when the catalog gets a new build, a pinned build ends or returns, or late
+ * events reach their windows.
  */
 final class ReportReviewer {
   private static final int MAX_QUEUED_RERUNS = 256;
@@ -50,7 +50,7 @@ final class ReportReviewer {
                   .filter(
                       report ->
                           hasNewBuild(report, builds)
-                              || !deployed.containsAll(report.listPinnedBuilds())
+                              || report.getPins().isOutdated(deployed)
                               || settings.filter(report::hasOutdatedSettings).isPresent()
                               || settings
                                   .filter(current -> needsKeptCandidate(state, report, current))

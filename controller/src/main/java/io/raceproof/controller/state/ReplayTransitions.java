@@ -23,6 +23,7 @@ final class ReplayTransitions {
   private final JobTable jobs;
   private final ReportTable reports;
   private final DeletionTable deletions;
+  private final Roster roster;
   private final @Nullable LaterCallTable laterCalls;
   private final RecheckTransitions rechecks;
   private final boolean upgraded;
@@ -34,6 +35,7 @@ final class ReplayTransitions {
     jobs = state.getJobs();
     reports = state.getReports();
     deletions = state.getDeletions();
+    roster = state.getRoster();
     laterCalls = state.hasFormat(5) ? state.getLaterCalls() : null;
     rechecks = new RecheckTransitions(state);
     upgraded = state.hasFormat(3);
@@ -109,6 +111,7 @@ final class ReplayTransitions {
               .filter(report -> !report.isMinimizing(jobs))
               .map(Report::getProof);
       if (proof.isPresent() && jobs.listGroupJobs(reportId).isEmpty()) {
+        reports.findReport(reportId).orElseThrow().updatePins(roster);
         Witness witness = proof.get().witness();
         jobs.addJob(
             new Job(
@@ -346,10 +349,11 @@ final class ReplayTransitions {
     related.forEach(report -> previousProofs.put(report.getId(), report.getProof()));
     Report report = command.inputs() == null ? reports.mergeReports(summary) : related.get(0);
     rechecks.addProof(report, job, summary, command, finished);
+    boolean hasNewPin = report.pinBuilds(command.inputs());
     previousProofs.forEach(
         (reportId, previous) -> {
-          if (!previous.equals(report.getProof())) {
-            // The verdict on a replaced proof must not decide whether the new one is fixed.
+          if (hasNewPin || !previous.equals(report.getProof())) {
+            // The verdict on another proof or build must not decide whether this one is fixed.
             jobs.listGroupJobs(reportId).forEach(jobs::removeJob);
           }
         });

@@ -6,7 +6,6 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.raceproof.controller.blob.BlobId;
-import io.raceproof.protocol.cluster.DeployedBuild;
 import io.raceproof.protocol.cluster.ReplayInputs;
 import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.finding.Assessment;
@@ -67,9 +66,9 @@ public final class Report {
   private ProofSummary proof;
   private SortedMap<String, Long> buildFingerprints = new TreeMap<>();
 
-  /** The {@link ReplayInputs#pinnedBuilds} of the last run. A rerun uses them until they end. */
-  @JsonInclude(JsonInclude.Include.NON_EMPTY)
-  private List<DeployedBuild> pinnedBuilds = List.of();
+  /** Null until a proof has pinned a build. */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  private @Nullable PinnedBuilds pins;
 
   /** The {@link ReplayInputs#sharedLength} of the shown proof. */
   @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -363,13 +362,21 @@ public final class Report {
     return Collections.unmodifiableMap(buildFingerprints);
   }
 
-  public List<DeployedBuild> listPinnedBuilds() {
-    return pinnedBuilds;
+  public PinnedBuilds getPins() {
+    return Objects.requireNonNullElse(pins, PinnedBuilds.NONE);
   }
 
-  private void setBuilds(Map<String, Long> fingerprints, @Nullable ReplayInputs inputs) {
-    buildFingerprints = new TreeMap<>(fingerprints);
-    pinnedBuilds = inputs == null ? List.of() : inputs.pinnedBuilds();
+  /** Returns whether the next rerun gets a build that the last one lacked. */
+  boolean pinBuilds(@Nullable ReplayInputs inputs) {
+    if (inputs == null || getPins().live().containsAll(inputs.pinnedBuilds())) {
+      return false;
+    }
+    pins = getPins().withProven(inputs.pinnedBuilds());
+    return true;
+  }
+
+  void updatePins(Roster roster) {
+    pins = pins == null ? null : pins.withDeployed(roster.listDeployedBuilds());
   }
 
   /** Whether the last rerun was undecided or benign, under other settings than the given ones. */
@@ -553,7 +560,7 @@ public final class Report {
       proof = added;
       proofLost = false;
       previewJobId = null;
-      setBuilds(command.buildFingerprints(), command.inputs());
+      buildFingerprints = new TreeMap<>(command.buildFingerprints());
       linesHash = command.proof().linesHash();
       sharedLength = command.inputs() == null ? null : command.inputs().sharedLength();
       shownLinesHash = sharedLength == null ? null : linesHash;
@@ -580,7 +587,8 @@ public final class Report {
 
   void recordRerun(StateCommand.ConfirmJob rerun, boolean hasFormat5) {
     linesHash = rerun.proof().linesHash();
-    setBuilds(rerun.buildFingerprints(), rerun.inputs());
+    buildFingerprints = new TreeMap<>(rerun.buildFingerprints());
+    pinBuilds(rerun.inputs());
     markReproduced(rerun.at());
     if (hasFormat5 && isProven()) {
       occurrences.endWithdrawal();
@@ -589,7 +597,7 @@ public final class Report {
 
   void recordRerun(StateCommand.CompleteJob rerun, boolean upgraded) {
     linesHash = null;
-    setBuilds(rerun.buildFingerprints(), rerun.inputs());
+    buildFingerprints = new TreeMap<>(rerun.buildFingerprints());
     Verdict verdict = rerun.verdict();
     if (upgraded) {
       rerunSettingsFingerprint =
@@ -673,7 +681,7 @@ public final class Report {
   void restoreProof(ProofSummary upheld) {
     proof = upheld;
     proofLost = false;
-    setBuilds(Map.of(), null);
+    buildFingerprints = new TreeMap<>();
     linesHash = null;
     sharedLength = null;
     shownLinesHash = null;

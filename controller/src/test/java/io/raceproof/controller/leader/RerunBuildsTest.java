@@ -12,8 +12,10 @@ import io.raceproof.protocol.cluster.Retirement;
 import io.raceproof.protocol.cluster.RosterEntry;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.finding.FindingState;
+import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.Severity;
 import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.witness.Witness;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +54,46 @@ class RerunBuildsTest {
 
     assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.FIXED);
     assertThat(leaseJob(2)).isNull();
+  }
+
+  @Test
+  void proofThatIsNotShownPinsItsBuildAndDiscardsARunningRerun() throws IOException {
+    Witness shown = Samples.createAnomaly(1);
+    Proof proof = ShownProofTest.createProof(12);
+    leader.submitWitness(shown);
+    ReplayJob first = leader.leaseJob();
+    leader.completeJob(first, new Verdict.Reproduced(proof, first.decodeCandidate()));
+    leader.submitWitness(Samples.createAnomaly(2));
+    ReplayJob second = leader.leaseJob();
+    ReplayJob unpinned = leaseJob(2);
+    leader.pinnedBuilds = List.of(CANARY);
+    leader.completeJob(second, new Verdict.Reproduced(proof));
+    assertThat(leader.state.getReports().listReports())
+        .map(report -> report.getProof().witness())
+        .containsExactly(shown);
+    leader.pinnedBuilds = List.of();
+    leader.completeJob(unpinned, Samples.REFUTED);
+
+    assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.CONFIRMED);
+    assertThat(leaseJob(2).pinnedBuilds()).containsExactly(CANARY);
+  }
+
+  @Test
+  void restartOfAPinnedBuildReopensItsReport() throws IOException {
+    leader.pinnedBuilds = List.of(CANARY);
+    leader.replayWitness(Samples.createAnomaly(1), PROOF);
+    leader.pinnedBuilds = List.of();
+    stopEmitter(1);
+    leader.completeJob(leaseJob(1), Samples.REFUTED);
+    assertThat(leaseJob(1)).isNull();
+
+    startEmitter(3, CANARY);
+    ReplayJob afterRestart = leaseJob(1);
+
+    assertThat(afterRestart.pinnedBuilds()).containsExactly(CANARY);
+    leader.completeJob(afterRestart, PROOF);
+    assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.CONFIRMED);
+    assertThat(leaseJob(1)).isNull();
   }
 
   @Test

@@ -64,7 +64,7 @@ class ShownProofTest {
     return leader.state.getReports().listReports().iterator().next().getProof().witness();
   }
 
-  private static Proof createProof(int lineNumber) {
+  static Proof createProof(int lineNumber) {
     Proof base = ((Verdict.Reproduced) Samples.createConfirmed("reserve")).proof();
     Site site =
         Site.of(

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param buildDigests the builds that the replay required, by service
  * @param buildFingerprints the catalog's builds that ran, by service; empty from a worker of an
  *     earlier release
- * @param pinnedBuilds the recorded builds that ran and are not the catalog's current ones, such as
- *     a canary's
+ * @param pinnedBuilds for a proof, those of its builds that a later rerun would not choose by
+ *     itself, such as a canary's
  * @param startedServices for a rerun, every service that it ran, since a fix may call a further one
  * @param sharedLength for a proof, the total length of the words that both its requests hold; null
  *     if unknown

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param reportedProofs the hashes of the proofs that the controller would not store again
  * @param sharedLengthLimits for some of {@code reportedProofs}: the controller does store such a
  *     proof if its {@link ReplayInputs#sharedLength} is below this
- * @param acceptedOutcomeIds for a rerun, the outcomes that their owners have accepted
+ * @param acceptedOutcomeIds the outcomes that their owners have accepted
  * @param downtimes by service, how long it has had no instance; a service that ended long ago is
  *     absent. Null if unknown, as from a controller of an earlier release
  * @param acceptsAnomalies false before state format 4, which reports every proof that it gets

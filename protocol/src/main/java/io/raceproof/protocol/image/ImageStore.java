@@ -32,6 +32,12 @@ public interface ImageStore {
   Optional<String> findCurrentDigest(String service, ImageName catalogName) throws IOException;
 
   /**
+   * Returns the live build whose image is now current, if {@link #findCurrentDigest} is empty
+   * because several are live.
+   */
+  Optional<String> findUnstableBuild(String service, ImageName catalogName);
+
+  /**
    * Returns {@code fingerprints} with the current image of each service mixed in, and without the
    * services whose current image is unknown. Contacts no registry.
    *

@@ -26,25 +26,50 @@ public final class RecordedBuilds {
       listOrigins(prove.candidate())
           .forEach(origin -> builds.put(origin, BuildId.parse(origin.buildDigest())));
     } else if (request instanceof HostRequest.RerunBundle rerun) {
-      List<Origin> origins = listOrigins(rerun.bundle().candidate());
-      // Only the proof names the digest behind a tag. A reader's origin is not in the candidate.
-      for (Origin ran : rerun.bundle().proof().liveServices()) {
-        Origin recorded =
-            origins.stream()
-                .filter(
-                    origin ->
-                        origin.service().equals(ran.service())
-                            && origin.emitterId() == ran.emitterId())
-                .findFirst()
-                .orElse(ran);
-        if (rerun.recordedBuilds().contains(DeployedBuild.of(recorded))) {
-          builds.put(recorded, BuildId.parse(ran.buildDigest()));
-        } else if (rerun.recordedBuilds().stream()
-            .anyMatch(build -> build.service().equals(ran.service()))) {
-          builds.put(recorded, BuildSelector.CURRENT);
-        }
-      }
+      Map<Origin, BuildId> bundled = listBundleBuilds(rerun.bundle());
+      bundled.forEach(
+          (origin, build) -> {
+            List<DeployedBuild> requested =
+                rerun.recordedBuilds().stream()
+                    .filter(each -> each.service().equals(origin.service()))
+                    .toList();
+            if (requested.contains(DeployedBuild.of(origin))) {
+              builds.put(origin, build);
+            } else if (bundled.keySet().stream()
+                .map(DeployedBuild::of)
+                .anyMatch(requested::contains)) {
+              builds.put(origin, BuildSelector.CURRENT);
+            } else if (!requested.isEmpty()) {
+              // Another occurrence than the bundle's has shown the race on this build.
+              builds.put(origin, BuildId.parse(requested.get(0).buildDigest()));
+            }
+          });
     }
+    return builds;
+  }
+
+  /** Maps the recorded origins to their builds, those that the proof stubbed first. */
+  private static Map<Origin, BuildId> listBundleBuilds(Bundle bundle) {
+    List<Origin> origins = listOrigins(bundle.candidate());
+    Map<Origin, BuildId> live = new LinkedHashMap<>();
+    // Only the proof names the digest behind a tag. A reader's origin is not in the candidate.
+    for (Origin ran : bundle.proof().liveServices()) {
+      live.put(
+          origins.stream()
+              .filter(
+                  origin ->
+                      origin.service().equals(ran.service())
+                          && origin.emitterId() == ran.emitterId())
+              .findFirst()
+              .orElse(ran),
+          BuildId.parse(ran.buildDigest()));
+    }
+    List<DeployedBuild> liveBuilds = live.keySet().stream().map(DeployedBuild::of).toList();
+    Map<Origin, BuildId> builds = new LinkedHashMap<>();
+    origins.stream()
+        .filter(origin -> !liveBuilds.contains(DeployedBuild.of(origin)))
+        .forEach(origin -> builds.put(origin, BuildId.parse(origin.buildDigest())));
+    builds.putAll(live);
     return builds;
   }
 

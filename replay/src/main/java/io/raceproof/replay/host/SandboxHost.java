@@ -235,7 +235,7 @@ public final class SandboxHost {
                                     testbed,
                                     stores,
                                     rerun.declarations(),
-                                    ProvenCauses.ofAccepted(rerun.acceptedOutcomeIds()),
+                                    ProvenCauses.NONE.withAccepted(rerun.acceptedOutcomeIds()),
                                     readers,
                                     DismissalStore.NONE)
                                 .rerunBundle(bundle.withCandidate(candidate)))

@@ -13,6 +13,7 @@ import io.raceproof.protocol.finding.Assessment;
 import io.raceproof.protocol.finding.Certificate;
 import io.raceproof.protocol.finding.Evidence;
 import io.raceproof.protocol.finding.Outcome;
+import io.raceproof.protocol.finding.OutcomeKey;
 import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.ProofKind;
 import io.raceproof.protocol.finding.ScheduleStep;
@@ -128,14 +129,21 @@ final class ProofBuilder {
             facts.unwitnessedReason(),
             facts.score(),
             facts.likely(),
-            facts
-                .outcomeKey()
-                .withEndpoints(
-                    proof.listOutcomeEndpoints(
-                        context.plan().listActors().stream()
-                            .map(actor -> getRoot(actor).site())
-                            .toList())),
+            createOutcomeKey(proof),
             facts.question()));
+  }
+
+  /** Returns the key that the proof would have. {@code suspect} needs no states for that. */
+  OutcomeKey createOutcomeKey() {
+    return createOutcomeKey(describeClaims());
+  }
+
+  private OutcomeKey createOutcomeKey(Proof proof) {
+    return harm.assessment()
+        .outcomeKey()
+        .withEndpoints(
+            proof.listOutcomeEndpoints(
+                context.plan().listActors().stream().map(actor -> getRoot(actor).site()).toList()));
   }
 
   private Event getRoot(int actor) {
@@ -185,7 +193,9 @@ final class ProofBuilder {
                 StepText.describeOperation(step.event()),
                 StepText.describeResult(step.event()),
                 certificate.marks().getOrDefault(index, ScheduleStep.Mark.NONE),
-                describeState(suspect.statesAfterSteps().get(index), listStoredResources())));
+                suspect.statesAfterSteps().isEmpty()
+                    ? List.of()
+                    : describeState(suspect.statesAfterSteps().get(index), listStoredResources())));
       }
     }
     return schedule;

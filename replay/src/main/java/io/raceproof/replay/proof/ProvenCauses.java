@@ -9,6 +9,7 @@ import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.image.BuildId;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -16,18 +17,15 @@ import java.util.stream.Stream;
  * processes have reproduced them, and another proof only adds a signature to the report. Immutable.
  *
  * @param hashes newest first
+ * @param acceptedOutcomeIds the outcomes that their owners have accepted
  */
-public record ProvenCauses(List<Long> hashes) {
-  public static final ProvenCauses NONE = new ProvenCauses(List.of());
+public record ProvenCauses(List<Long> hashes, Set<String> acceptedOutcomeIds) {
+  public static final ProvenCauses NONE = new ProvenCauses(List.of(), Set.of());
 
   private static final int MAX_CAUSE_COUNT = 512;
 
-  /**
-   * Returns what a rerun knows: the outcomes that need no further proof, as their owners accept
-   * them.
-   */
-  public static ProvenCauses ofAccepted(List<String> outcomeIds) {
-    return new ProvenCauses(outcomeIds.stream().map(Hashing::hashText).toList());
+  public ProvenCauses withAccepted(List<String> outcomeIds) {
+    return new ProvenCauses(hashes, Set.copyOf(outcomeIds));
   }
 
   /**
@@ -41,7 +39,7 @@ public record ProvenCauses(List<Long> hashes) {
     }
     OutcomeKey remainder = found.outcomeKey().withEndpoints(reported.outcomeKey().endpoints());
     return !remainder.equals(reported.outcomeKey())
-        && hashes.contains(Hashing.hashText(remainder.getId()));
+        && acceptedOutcomeIds.contains(remainder.getId());
   }
 
   public ProvenCauses withProof(Proof proof) {
@@ -49,12 +47,14 @@ public record ProvenCauses(List<Long> hashes) {
         Stream.concat(hashCauses(proof.diagnosis(), proof.liveServices()), hashes.stream())
             .distinct()
             .limit(MAX_CAUSE_COUNT)
-            .toList());
+            .toList(),
+        acceptedOutcomeIds);
   }
 
   /** Adds the hashes of one job's reported proofs. */
   public ProvenCauses withReportedProofs(List<Long> reportedProofs) {
-    return new ProvenCauses(Stream.concat(hashes.stream(), reportedProofs.stream()).toList());
+    return new ProvenCauses(
+        Stream.concat(hashes.stream(), reportedProofs.stream()).toList(), acceptedOutcomeIds);
   }
 
   /** Whether the controller has an equivalent proof, and so will not store this one. */

@@ -119,7 +119,7 @@ public final class Prover {
     }
     ReproducedRace race = Objects.requireNonNull(lastRace);
     ReportValidation.Result result =
-        new ReportValidation(explorer, readers, race, proof).validateRace();
+        new ReportValidation(explorer, readers, provenCauses, race, proof).validateRace();
     if (result instanceof ReportValidation.Passed passed) {
       wholeRace = passed.race().equals(race) ? null : passed.race();
       return Optional.empty();

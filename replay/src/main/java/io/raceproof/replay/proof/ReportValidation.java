@@ -42,7 +42,11 @@ import org.slf4j.LoggerFactory;
  * @param race how {@code proof} was reproduced
  */
 record ReportValidation(
-    PlanExplorer explorer, ReaderSource readers, ReproducedRace race, Proof proof) {
+    PlanExplorer explorer,
+    ReaderSource readers,
+    ProvenCauses provenCauses,
+    ReproducedRace race,
+    Proof proof) {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReportValidation.class);
 
   sealed interface Result permits Passed, Veto {}
@@ -216,7 +220,7 @@ record ReportValidation(
     return new Exploration.Options(
         readers,
         new Exploration.Goal(null, /* explainsAnomaly= */ false, race.limit()),
-        ProvenCauses.NONE,
+        provenCauses,
         whole.reuse(),
         new Exploration.Variant(
             whole.schedule(), proof.diagnosis().resources(), Integer.MAX_VALUE));

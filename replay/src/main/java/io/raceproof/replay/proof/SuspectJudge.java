@@ -25,6 +25,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -54,7 +55,7 @@ final class SuspectJudge {
   /** The runs whose harm belongs to another signature. */
   private final List<TrialJudge.JudgedRun> foreignHarms = new ArrayList<>();
 
-  /** One run for each lasting outcome for which no proof holds. */
+  /** One run for each lasting outcome that is accepted, or for which no proof holds. */
   private final List<TrialJudge.JudgedRun> anomalies = new ArrayList<>();
 
   /** The first reproduced race whose proof the checker dropped or production did not witness. */
@@ -135,6 +136,7 @@ final class SuspectJudge {
         .sorted(
             Comparator.comparing(
                     (TrialJudge.JudgedRun run) -> belongsToAnotherSignature(run.getAnomaly()))
+                .thenComparing(run -> !run.getAnomaly().isProven() && isAccepted(run.getAnomaly()))
                 .thenComparingInt(run -> -run.getAnomaly().assessment().score()))
         .limit(MAX_ANOMALY_COUNT)
         .toList();
@@ -198,7 +200,8 @@ final class SuspectJudge {
     } else if (judgment instanceof Judgment.Undecided undecided) {
       runSurplusCalleesLive(suspect);
       clearance.addDoubt(new Verdict.Inconclusive(undecided.reason(), undecided.remedy()));
-    } else if (judgment instanceof Judgment.Anomalous anomaly && !isAcceptedRemainder(anomaly)) {
+    } else if (judgment instanceof Judgment.Anomalous anomaly
+        && (options.recordedBuild() || !trial.isAccepted(anomaly))) {
       if (!anomaly.isProven()) {
         runSurplusCalleesLive(suspect);
       }
@@ -228,10 +231,8 @@ final class SuspectJudge {
                 "lengthen the lease, and refuse a request that does not get the lock"));
   }
 
-  private boolean isAcceptedRemainder(Judgment.Anomalous anomaly) {
-    Proof earlier = options.goal().rerunProof();
-    return earlier != null
-        && options.provenCauses().isAcceptedRemainder(earlier, anomaly.assessment());
+  private boolean isAccepted(Judgment.Anomalous anomaly) {
+    return Objects.requireNonNull(trial).isAccepted(anomaly);
   }
 
   /** Returns a proof only if no other schedule can improve on it. */
@@ -250,7 +251,7 @@ final class SuspectJudge {
               "The recorded outcome did not recur, but this build has another anomaly: "
                   + anomaly.diagnosis().summary(),
               "run this build in production, decide the anomaly that it shows there, and retry this report"));
-    } else if (!anomaly.isProven() && !repeats) {
+    } else if (!repeats && (!anomaly.isProven() || isAccepted(anomaly))) {
       if (!belongsToAnotherSignature(anomaly)) {
         // No further schedule could clear the race in this scope.
         SliceEscapedException.requireProvingScope(plan);

@@ -1,19 +1,24 @@
 package io.raceproof.replay.proof;
 
+import io.raceproof.oracle.Exemptions;
 import io.raceproof.oracle.HarmOracle;
 import io.raceproof.oracle.Judgment;
 import io.raceproof.oracle.experiment.Subject;
 import io.raceproof.oracle.experiment.Trial;
 import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.SandboxException;
+import io.raceproof.protocol.run.Run;
 import io.raceproof.protocol.run.RunStep;
 import io.raceproof.replay.experiment.SandboxLaboratory;
 import io.raceproof.replay.schedule.RunContext;
 import io.raceproof.replay.schedule.RunResult;
 import io.raceproof.replay.schedule.Schedule;
 import java.io.IOException;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 
 /**
@@ -24,6 +29,11 @@ final class TrialJudge {
   private final Declarations declarations;
   private final SandboxLaboratory laboratory;
   private final HarmOracle oracle;
+  private final RunContext context;
+  private final Exploration.Options options;
+
+  /** The judged runs, each of which a certificate may name. */
+  private final IdentityHashMap<Run, RunResult> results = new IdentityHashMap<>();
 
   /** A suspect run and its judgment. */
   record JudgedRun(
@@ -45,6 +55,8 @@ final class TrialJudge {
       Exploration.Options options,
       OtherRaces otherRaces)
       throws IOException {
+    this.context = context;
+    this.options = options;
     context.seed().resetStores();
     trial =
         new Trial(
@@ -61,7 +73,32 @@ final class TrialJudge {
             options.reuse() == ProcessReuse.NONE,
             options.variant() == null ? List.of() : options.variant().unrepairedKeys());
     references.listOrders().stream().map(references::getResult).forEach(laboratory::addSerialRun);
-    oracle = new HarmOracle(trial, declarations, laboratory, otherRaces::contains);
+    Proof reported = options.goal().rerunProof();
+    oracle =
+        new HarmOracle(
+            trial,
+            declarations,
+            laboratory,
+            new Exemptions(
+                otherRaces::contains,
+                this::isAccepted,
+                reported == null ? null : reported.diagnosis().harm()));
+  }
+
+  /** Whether the owner has accepted this outcome. In a rerun, the reported one does not count. */
+  boolean isAccepted(Judgment.Anomalous anomaly) {
+    ProvenCauses known = options.provenCauses();
+    Proof reported = options.goal().rerunProof();
+    if (reported != null) {
+      return known.isAcceptedRemainder(reported, anomaly.assessment());
+    }
+    if (known.acceptedOutcomeIds().isEmpty()) {
+      return false;
+    }
+    RunResult result = Objects.requireNonNull(results.get(anomaly.certificate().suspect()));
+    return known
+        .acceptedOutcomeIds()
+        .contains(new ProofBuilder(context, anomaly, result, result).createOutcomeKey().getId());
   }
 
   JudgedRun judgeRun(Schedule schedule, RunResult result) {
@@ -89,6 +126,7 @@ final class TrialJudge {
   }
 
   private JudgedRun judgeSubject(Subject.Suspect subject, Schedule schedule, RunResult result) {
+    results.put(result.run(), result);
     Judgment judgment = oracle.judgeRun(subject);
     StepText.logJudgment(judgment);
     return new JudgedRun(subject, schedule, result, judgment);

@@ -51,7 +51,8 @@ public final class SliceSearch {
 
   public Result findVerdict(Expectation expectation) {
     if (expectation == Expectation.RERUN) {
-      return exploreAllServices();
+      // A stub would answer as the reported build did, so it can neither confirm nor clear.
+      return checkStubs(explorePlan(plan.withAllServices()));
     }
     boolean whole = plan.liveSet().getScope() == Scope.WHOLE;
     if (expectation == Expectation.ANOMALY

@@ -10,6 +10,7 @@ import io.raceproof.protocol.codec.FormatException;
 import io.raceproof.protocol.config.Configuration;
 import io.raceproof.protocol.config.ServiceEntry;
 import io.raceproof.protocol.event.Trace;
+import io.raceproof.protocol.finding.Bundle;
 import io.raceproof.protocol.finding.Decision;
 import io.raceproof.protocol.finding.Evidence;
 import io.raceproof.protocol.finding.FindingState;
@@ -250,7 +251,8 @@ public final class SandboxWorker implements AutoCloseable {
                           extended,
                           configuration.get(),
                           Objects.requireNonNull(provenCauses.get())
-                              .withReportedProofs(job.listRedundantProofs(sharedLength)),
+                              .withReportedProofs(job.listRedundantProofs(sharedLength))
+                              .withAccepted(job.acceptedOutcomeIds()),
                           new JobSources(
                               readers,
                               dismissals.selectCatalog(settings, fingerprints),
@@ -259,12 +261,7 @@ public final class SandboxWorker implements AutoCloseable {
                                   previewProof(leased, slot, readers, early);
                                 }
                               })))
-              : slot.rerunBundle(
-                  job.bundle(),
-                  configuration.get(),
-                  readers.addTo(job.bundle().proof().readerExamples()),
-                  job.pinnedBuilds(),
-                  job.acceptedOutcomeIds());
+              : rerunReport(job, job.bundle(), slot, readers);
       Set<SelectedBuild> selections = slot.getSelectedBuilds();
       if (!job.deployedDigests().isEmpty()) {
         verdict = ReplacedBuilds.explainVerdict(verdict, job.decodeRecording(), candidate);
@@ -295,15 +292,17 @@ public final class SandboxWorker implements AutoCloseable {
         return;
       }
       List<DeployedBuild> pinnedBuilds = List.of();
-      List<String> startedServices = List.of();
-      if (job.bundle() != null) {
-        pinnedBuilds = job.pinnedBuilds();
-        startedServices = selections.stream().map(SelectedBuild::service).distinct().toList();
-      } else if (verdict instanceof Verdict.Reproduced reproduced) {
+      if (verdict instanceof Verdict.Reproduced) {
+        WorkerImages images = new WorkerImages(options.images(), configuration.get().services());
         pinnedBuilds =
-            new WorkerImages(options.images(), configuration.get().services())
-                .listPinnedBuilds(candidate, reproduced.proof(), selections);
+            job.bundle() == null
+                ? images.listPinnedBuilds(candidate, selections)
+                : images.listUnstableBuilds(selections);
       }
+      List<String> startedServices =
+          job.bundle() == null
+              ? List.of()
+              : selections.stream().map(SelectedBuild::service).distinct().toList();
       ReplayInputs inputs =
           new ReplayInputs(
               settings,
@@ -342,6 +341,19 @@ public final class SandboxWorker implements AutoCloseable {
         releaseSlot(slot, leased);
       }
     }
+  }
+
+  private Verdict rerunReport(
+      ReplayJob job, Bundle bundle, Sandbox slot, CollectorReaders readers) {
+    return PinnedRerun.decideVerdict(
+        job.pinnedBuilds(),
+        builds ->
+            slot.rerunBundle(
+                bundle,
+                configuration.get(),
+                readers.addTo(bundle.proof().readerExamples()),
+                builds,
+                job.acceptedOutcomeIds()));
   }
 
   /** Applies to the verdicts of {@code replay} the gates that need the cluster. */

@@ -3,17 +3,18 @@ package io.raceproof.replay.worker;
 import io.raceproof.protocol.cluster.DeployedBuild;
 import io.raceproof.protocol.config.ServiceEntry;
 import io.raceproof.protocol.event.Origin;
-import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.image.BuildId;
 import io.raceproof.protocol.image.ImageEntry;
+import io.raceproof.protocol.image.ImageName;
 import io.raceproof.protocol.image.ImageRequest;
 import io.raceproof.protocol.image.ImageStore;
 import io.raceproof.protocol.io.PrivateFiles;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.replay.host.HostRequest;
 import io.raceproof.replay.host.RecordedBuilds;
+import io.raceproof.sandbox.build.BuildSelector;
 import io.raceproof.sandbox.build.SelectedBuild;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -79,35 +80,61 @@ record WorkerImages(@Nullable ImageStore store, Map<String, ServiceEntry> catalo
   }
 
   /**
-   * Lists the recorded builds of {@code candidate} that {@code proof} ran and that are not current.
+   * Lists the recorded builds of {@code candidate} that are not current. A stubbed service counts,
+   * because its recorded replies may be what allows the race.
    */
-  List<DeployedBuild> listPinnedBuilds(
-      Candidate candidate, Proof proof, Set<SelectedBuild> selections) {
+  List<DeployedBuild> listPinnedBuilds(Candidate candidate, Set<SelectedBuild> selections) {
     return RecordedBuilds.listOrigins(candidate).stream()
         .map(DeployedBuild::of)
         .distinct()
-        .filter(build -> proof.listServices().contains(build.service()))
-        .filter(
-            build ->
-                selections.stream()
-                    .anyMatch(
-                        selected ->
-                            selected.service().equals(build.service())
-                                && selected.recorded().equals(BuildId.parse(build.buildDigest()))
-                                && !isCurrent(selected)))
+        .filter(build -> !isCurrent(build, selections))
+        .toList();
+  }
+
+  /**
+   * Lists the live builds that a rerun took as current, although a restart of another instance
+   * would make that one's image current.
+   */
+  List<DeployedBuild> listUnstableBuilds(Set<SelectedBuild> selections) {
+    return selections.stream()
+        .filter(selected -> selected.recorded().equals(BuildSelector.CURRENT))
+        .map(SelectedBuild::service)
+        .flatMap(
+            service ->
+                findEntry(service)
+                    .flatMap(
+                        entry ->
+                            store == null
+                                ? Optional.empty()
+                                : store.findUnstableBuild(service, entry.name()))
+                    .map(build -> new DeployedBuild(service, build))
+                    .stream())
         .toList();
   }
 
   /** A failed lookup pins the build, so that no rerun on another one clears it. */
-  private boolean isCurrent(SelectedBuild selected) {
-    Optional<ImageEntry> entry = findEntry(selected.service());
-    if (store == null || entry.isEmpty()) {
-      return !selected.otherBuild();
+  private boolean isCurrent(DeployedBuild build, Set<SelectedBuild> selections) {
+    BuildId recorded = BuildId.parse(build.buildDigest());
+    Optional<SelectedBuild> selected =
+        selections.stream()
+            .filter(
+                each -> each.service().equals(build.service()) && each.recorded().equals(recorded))
+            .findFirst();
+    Optional<ImageEntry> entry = findEntry(build.service());
+    if (store == null
+        || entry.isEmpty()
+        || (selected.isEmpty() && recorded.qualifier().isEmpty())) {
+      return selected.filter(SelectedBuild::otherBuild).isEmpty();
     }
+    ImageName name = entry.get().name();
     try {
       return store
-          .findCurrentDigest(selected.service(), entry.get().name())
-          .equals(Optional.ofNullable(selected.imageDigest()));
+          .findCurrentDigest(build.service(), name)
+          .equals(
+              selected.isPresent()
+                  ? selected.map(SelectedBuild::imageDigest)
+                  : store.findCurrentDigest(
+                      build.service(), name.withQualifier(recorded.qualifier())));
     } catch (IOException failedLookup) {
       return false;
     }

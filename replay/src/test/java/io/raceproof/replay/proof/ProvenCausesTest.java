@@ -37,7 +37,8 @@ class ProvenCausesTest {
                 List.of(),
                 List.of())
             .withAssessment(assessOutcome(CHARGE));
-    ProvenCauses accepted = ProvenCauses.ofAccepted(List.of(CHARGE.getId(), HISTORY.getId()));
+    ProvenCauses accepted =
+        ProvenCauses.NONE.withAccepted(List.of(CHARGE.getId(), HISTORY.getId()));
 
     assertThat(accepted.isAcceptedRemainder(reported, assessOutcome(HISTORY))).isTrue();
     assertThat(accepted.isAcceptedRemainder(reported, assessOutcome(CHARGE))).isFalse();

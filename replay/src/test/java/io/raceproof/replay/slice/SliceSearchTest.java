@@ -11,6 +11,7 @@ import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.plan.Scope;
 import io.raceproof.replay.plan.TraceBuilder;
 import io.raceproof.replay.slice.SliceSearch.Expectation;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -57,6 +58,26 @@ class SliceSearchTest {
   }
 
   @Test
+  void rerunDoesNotStubACalleeThatFailsToStart() {
+    Verdict failure = new Verdict.Inconclusive("policy did not start", "");
+    List<Boolean> runsCallee = new ArrayList<>();
+    SliceSearch search =
+        new SliceSearch(
+            createPlan(service -> true),
+            slice -> {
+              boolean live =
+                  slice.liveSet().getOrigins().stream()
+                      .anyMatch(origin -> origin.service().equals("policy"));
+              runsCallee.add(live);
+              return live ? failure : REFUTED;
+            },
+            verdict -> false);
+
+    assertThat(search.findVerdict(Expectation.RERUN).verdict()).isEqualTo(failure);
+    assertThat(runsCallee).containsExactly(true);
+  }
+
+  @Test
   void subtreesClearAConflictWithoutAnAnomaly() {
     SliceSearch.Result result = createHarmlessSearch(service -> true).findVerdict(Expectation.NONE);
 
@@ -82,7 +103,9 @@ class SliceSearchTest {
     TraceBuilder root =
         new TraceBuilder(traceId, 100, 140)
             .addCall(101, 105, "/ranks", "ok")
-            .addCallee("ranks", rank);
+            .addCallee("ranks", rank)
+            .addCall(106, 108, "/policy", "ok")
+            .addCallee("policy", new TraceBuilder(traceId, 106, 107));
     return addChain(root, traceId, CHAIN);
   }
 
