@@ -1,6 +1,7 @@
 package io.raceproof.collector.lookup;
 
 import io.raceproof.collector.log.BatchLog;
+import io.raceproof.collector.log.CopyKey;
 import io.raceproof.collector.log.LogEntry;
 import io.raceproof.collector.peer.PeerMessage;
 import io.raceproof.protocol.batch.Batch;
@@ -12,6 +13,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +28,9 @@ final class LookupRead {
   private static final int SLICE_BYTES = 1 << 20;
 
   private final BatchLog log;
+  private final MatchCache cache;
   private final PeerMessage.LookupRequest request;
-  private final Iterator<LogEntry> entries;
+  private final Iterator<Match> entries;
   private final List<OperationSearch> searches;
   private final LongHashSet ids = new LongHashSet();
   private final List<Event> events = new ArrayList<>();
@@ -38,14 +41,19 @@ final class LookupRead {
   private long traceBytes;
   private boolean full;
 
+  /** A batch to read, and the lookup's ids that the log's index has for it. */
+  record Match(LogEntry entry, Set<Long> ids) {}
+
   /** {@code skipped} are the matching batches that {@code entries} omits. */
   LookupRead(
       BatchLog log,
+      MatchCache cache,
       PeerMessage.LookupRequest request,
-      List<LogEntry> entries,
+      List<Match> entries,
       List<OperationSearch> searches,
       List<BatchId> skipped) {
     this.log = log;
+    this.cache = cache;
     this.request = request;
     this.entries = entries.iterator();
     this.searches = searches;
@@ -57,9 +65,9 @@ final class LookupRead {
   /** Returns the reply after the last slice. Blocks. */
   Optional<PeerMessage.LookupReply> readSlice() {
     for (long byteCount = 0; entries.hasNext() && (full || byteCount < SLICE_BYTES); ) {
-      LogEntry entry = entries.next();
-      byteCount += entry.getLength();
-      readEntry(entry);
+      Match match = entries.next();
+      byteCount += match.entry.getLength();
+      readEntry(match);
     }
     if (entries.hasNext()) {
       return Optional.empty();
@@ -75,8 +83,9 @@ final class LookupRead {
     return corrupt;
   }
 
-  private void readEntry(LogEntry entry) {
-    List<Event> matches = full ? null : readMatches(entry);
+  private void readEntry(Match match) {
+    LogEntry entry = match.entry;
+    List<Event> matches = full ? null : readMatches(entry, match.ids);
     if (matches == null) {
       unread.add(entry.getBatchId());
       return;
@@ -96,16 +105,23 @@ final class LookupRead {
   }
 
   /**
-   * Returns the events of {@code entry} that carry one of {@code ids}, or null if it is unreadable.
+   * Returns the events of {@code entry} that carry one of {@code entryIds}, or null if it is unreadable.
    */
-  private @Nullable List<Event> readMatches(LogEntry entry) {
+  private @Nullable List<Event> readMatches(LogEntry entry, Set<Long> entryIds) {
+    CopyKey copy = new CopyKey(entry.getBatchId(), entry.getReceivedMicros());
+    List<Event> cached = cache.findEvents(copy, entryIds);
+    if (cached != null) {
+      return cached;
+    }
     try {
       Batch batch = log.readBatch(entry);
       if (batch == null) {
         corrupt.add(entry);
         return null;
       }
-      return batch.findEvents(ids::contains);
+      List<Event> found = batch.findEvents(id -> ids.contains(id) && entryIds.contains(id));
+      cache.addEvents(copy, entryIds, found);
+      return found;
     } catch (FormatException e) {
       LOGGER.warn("The payload of {} is malformed: {}", entry.getBatchId(), e.getMessage());
       return null;

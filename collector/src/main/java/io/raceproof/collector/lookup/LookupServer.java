@@ -10,9 +10,11 @@ import io.raceproof.protocol.batch.BatchId;
 import io.raceproof.protocol.cluster.Member;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -35,11 +37,13 @@ public final class LookupServer {
   private final BatchLog log;
   private final Peers peers;
   private final ReadScheduler reads;
+  private final MatchCache cache;
   private final Consumer<LogEntry> onUnreadable;
 
   private final Set<RequestId> running = new HashSet<>();
 
-  public LookupServer(BatchLog log, Peers peers, Worker worker, Consumer<LogEntry> onUnreadable) {
+  public LookupServer(BatchLog log, Peers peers, Worker worker, long cacheBytes, Consumer<LogEntry> onUnreadable) {
+    cache = new MatchCache(cacheBytes);
     this.onUnreadable = onUnreadable;
     this.log = log;
     this.peers = peers;
@@ -52,6 +56,7 @@ public final class LookupServer {
       return;
     }
     Set<LogEntry> entries = new LinkedHashSet<>();
+    Map<LogEntry, Set<Long>> idsByEntry = new HashMap<>();
     List<BatchId> unread = new ArrayList<>();
     List<OperationSearch> searches = new ArrayList<>();
     for (LookupKey key : request.keys()) {
@@ -66,6 +71,8 @@ public final class LookupServer {
                   Comparator.comparingLong(
                       entry -> Math.abs(entry.getCreatedMicros() - key.nearMicros())))
               .toList();
+      matches.forEach(
+          entry -> idsByEntry.computeIfAbsent(entry, unused -> new LinkedHashSet<>()).add(key.id()));
       if (key.kind() == LookupKey.Kind.TRACE) {
         matches.stream().limit(MAX_TRACE_BATCH_COUNT).forEach(entries::add);
         matches.stream()
@@ -106,9 +113,9 @@ public final class LookupServer {
               });
     }
     // If both copies are read, each holder spends its limit on its own batches first.
-    List<LogEntry> ownedFirst =
-        entries.stream().sorted(Comparator.comparing(entry -> !entry.isOwned())).toList();
-    LookupRead read = new LookupRead(log, request, ownedFirst, searches, unread);
+    List<LookupRead.Match> ownedFirst =
+        entries.stream().sorted(Comparator.comparing(entry -> !entry.isOwned())).map(entry -> new LookupRead.Match(entry, idsByEntry.getOrDefault(entry, Set.of()))).toList();
+    LookupRead read = new LookupRead(log, cache, request, ownedFirst, searches, unread);
     reads.submitRead(
         entries.stream().mapToLong(LogEntry::getLength).sum(),
         read::readSlice,
