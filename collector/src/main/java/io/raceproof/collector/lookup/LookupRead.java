@@ -105,7 +105,8 @@ final class LookupRead {
   }
 
   /**
-   * Returns the events of {@code entry} that carry one of {@code entryIds}, or null if it is unreadable.
+   * Returns the events of {@code entry} that carry one of {@code entryIds}, or null if it is
+   * unreadable.
    */
   private @Nullable List<Event> readMatches(LogEntry entry, Set<Long> entryIds) {
     CopyKey copy = new CopyKey(entry.getBatchId(), entry.getReceivedMicros());

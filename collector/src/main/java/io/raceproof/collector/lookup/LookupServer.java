@@ -42,7 +42,8 @@ public final class LookupServer {
 
   private final Set<RequestId> running = new HashSet<>();
 
-  public LookupServer(BatchLog log, Peers peers, Worker worker, long cacheBytes, Consumer<LogEntry> onUnreadable) {
+  public LookupServer(
+      BatchLog log, Peers peers, Worker worker, long cacheBytes, Consumer<LogEntry> onUnreadable) {
     cache = new MatchCache(cacheBytes);
     this.onUnreadable = onUnreadable;
     this.log = log;
@@ -72,7 +73,8 @@ public final class LookupServer {
                       entry -> Math.abs(entry.getCreatedMicros() - key.nearMicros())))
               .toList();
       matches.forEach(
-          entry -> idsByEntry.computeIfAbsent(entry, unused -> new LinkedHashSet<>()).add(key.id()));
+          entry ->
+              idsByEntry.computeIfAbsent(entry, unused -> new LinkedHashSet<>()).add(key.id()));
       if (key.kind() == LookupKey.Kind.TRACE) {
         matches.stream().limit(MAX_TRACE_BATCH_COUNT).forEach(entries::add);
         matches.stream()
@@ -114,7 +116,10 @@ public final class LookupServer {
     }
     // If both copies are read, each holder spends its limit on its own batches first.
     List<LookupRead.Match> ownedFirst =
-        entries.stream().sorted(Comparator.comparing(entry -> !entry.isOwned())).map(entry -> new LookupRead.Match(entry, idsByEntry.getOrDefault(entry, Set.of()))).toList();
+        entries.stream()
+            .sorted(Comparator.comparing(entry -> !entry.isOwned()))
+            .map(entry -> new LookupRead.Match(entry, idsByEntry.getOrDefault(entry, Set.of())))
+            .toList();
     LookupRead read = new LookupRead(log, cache, request, ownedFirst, searches, unread);
     reads.submitRead(
         entries.stream().mapToLong(LogEntry::getLength).sum(),

@@ -145,7 +145,12 @@ public final class CollectorNode {
             candidates::addWitness,
             candidates::addTally);
     lookupServer =
-        new LookupServer(log, peers, platform.createWorker("lookup"), settings.memoryBytes() / 64, replicator::reportUnreadable);
+        new LookupServer(
+            log,
+            peers,
+            platform.createWorker("lookup"),
+            settings.memoryBytes() / 64,
+            replicator::reportUnreadable);
     controller =
         new ControllerLink(
             platform,

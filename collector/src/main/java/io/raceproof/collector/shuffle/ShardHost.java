@@ -4,6 +4,7 @@ import io.raceproof.analysis.shard.ResourceShard;
 import io.raceproof.collector.CollectorSettings;
 import io.raceproof.collector.peer.PeerMessage;
 import io.raceproof.collector.peer.Peers;
+import io.raceproof.collector.platform.Throttle;
 import io.raceproof.collector.platform.Worker;
 import io.raceproof.collector.window.UnrecordedWriterReporter;
 import io.raceproof.protocol.batch.AccessRecord;
@@ -61,6 +62,7 @@ public final class ShardHost {
   private final BiConsumer<OccurrenceTally.Key, OccurrenceTally> onTally;
   private final ShardThread live;
   private final ShardThread backfill;
+  private final Throttle releaser;
   private final Set<RoundId> queuedRoundIds = new HashSet<>();
 
   /** A sender has a limited number of unconfirmed rounds, and keeps further batches in its log. */
@@ -91,6 +93,7 @@ public final class ShardHost {
     this.settings = settings;
     this.onWitness = onWitness;
     this.onTally = onTally;
+    releaser = new Throttle(peers.getClock(), this::releaseRounds);
     Function<String, ShardThread> createThread =
         name ->
             new ShardThread(
@@ -119,7 +122,7 @@ public final class ShardHost {
       heldRounds.add(
           new Round(
               id, sender, request, isRebuilding() ? readReceivedMicros(request) : Long.MAX_VALUE));
-      releaseRounds();
+      releaser.requestRun();
     }
   }
 

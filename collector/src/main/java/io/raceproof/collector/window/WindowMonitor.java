@@ -5,6 +5,7 @@ import io.raceproof.analysis.window.WindowView;
 import io.raceproof.analysis.window.Windows;
 import io.raceproof.collector.peer.PeerMessage;
 import io.raceproof.collector.peer.Peers;
+import io.raceproof.collector.platform.Throttle;
 import io.raceproof.collector.platform.Worker;
 import io.raceproof.protocol.cluster.Member;
 import java.util.ArrayList;
@@ -46,6 +47,7 @@ public final class WindowMonitor {
 
   private final Peers peers;
   private final Worker worker;
+  private final Throttle decoder;
   private Replies replies = new Replies();
   private int idleTickCount;
   private int frequentTickCount;
@@ -53,6 +55,7 @@ public final class WindowMonitor {
   public WindowMonitor(Peers peers, Worker worker) {
     this.peers = peers;
     this.worker = worker;
+    decoder = new Throttle(peers.getClock(), () -> decodeReplies(replies));
   }
 
   public void startEpoch() {
@@ -83,7 +86,7 @@ public final class WindowMonitor {
   public void handleReply(Member sender, PeerMessage.CoverageReply reply) {
     replies.undecoded.put(sender.incarnation(), reply);
     replies.byteCounts.put(sender.incarnation(), reply.encodedView().length());
-    decodeReplies(replies);
+    decoder.requestRun();
   }
 
   public WindowView getView() {
@@ -106,7 +109,7 @@ public final class WindowMonitor {
         view -> {
           target.decoding = false;
           target.mergedView = view;
-          decodeReplies(target);
+          decoder.requestRun();
         },
         failure -> {
           target.decoding = false;
