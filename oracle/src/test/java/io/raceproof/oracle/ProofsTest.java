@@ -62,6 +62,28 @@ class ProofsTest {
     assertThat(proven.outcomeKey().equals(anomaly.outcomeKey())).isEqualTo(expectedEqual);
   }
 
+  @Test
+  void givesOneOutcomeKeyToEveryUserWhomAStoredWordNames() {
+    assertThat(
+            Stream.of("alpha", "bravo")
+                .map(
+                    user ->
+                        ModelScenario.createTwin("two additions")
+                            .withValue("session:7", user)
+                            .withValue("basket:" + user, 0)
+                            .withRequests(
+                                "/add?session=7&amount=",
+                                List.of("30", "50"),
+                                (client, amount) -> {
+                                  String key = "basket:" + client.get("session:7");
+                                  client.set(key, client.getNumber(key) + Long.parseLong(amount));
+                                  return "ok";
+                                }))
+                .map(scenario -> findStrongest(scenario.judgeAllInterleavings(true)))
+                .map(race -> race.assessment().outcomeKey().keyPattern()))
+        .containsOnly("basket:*");
+  }
+
   private static Assessment assessAdditions(String name, List<String> amounts) {
     String key = "total:" + name;
     ModelScenario scenario =

@@ -51,6 +51,21 @@ class ThirdPartyRepeatTest {
     assertThat(Judgments.getState(judgments)).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({"pay:80, pay:80", "pay-12:8080, pay-*:8080"})
+  void outcomeNamesTheThirdPartyButNotItsInstance(String target, String expectedTarget) {
+    List<Judgment> judgments =
+        judgePayments(
+            (client, digit) -> PaymentScenarios.pay(client, target, "order=o7", "accepted", false));
+
+    assertThat(Judgments.listAnomalous(judgments))
+        .isNotEmpty()
+        .allSatisfy(
+            race ->
+                assertThat(race.assessment().outcomeKey().targets())
+                    .containsExactly(expectedTarget));
+  }
+
   @Test
   void namesEveryRepeatedEffect() {
     List<Judgment> judgments =

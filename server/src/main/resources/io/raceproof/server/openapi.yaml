@@ -254,6 +254,7 @@ components:
         key_pattern: {type: string}
         field: {type: string}
         endpoints: {type: array, items: {type: string}}
+        targets: {type: array, items: {type: string}, description: The hosts of the calls that differ. Absent if there are none}
     Decision:
       type: object
       properties:

@@ -102,18 +102,42 @@ record FindingPolicy(
 
   /**
    * An outcome with an untested repair takes the decision on the same outcome without one, unless
-   * that was a bug and has been repaired or fixed since.
+   * that was a bug and has been repaired or fixed since. Any outcome takes those that were made
+   * when an earlier release described it.
    */
   private Optional<OutcomeDecision> findDecision(Report report) {
     OutcomeKey key = report.getProof().getOutcomeKey();
-    Optional<OutcomeDecision> own = findDecision(key);
-    return own.isPresent() || !key.hasUntestedRepair()
-        ? own
-        : findDecision(key.withoutUntestedRepair())
-            .filter(
-                inherited ->
-                    inherited.decision() != Decision.BUG
-                        || !isClosed(inherited.outcomeKey(), report.getGroupId()));
+    return findDecisionForTargets(key)
+        .or(
+            () ->
+                Optional.of(key)
+                    .filter(OutcomeKey::hasUntestedRepair)
+                    .flatMap(untested -> findDecisionForTargets(untested.withoutUntestedRepair()))
+                    .filter(
+                        inherited ->
+                            inherited.decision() != Decision.BUG
+                                || !isClosed(inherited.outcomeKey(), report.getGroupId())))
+        .or(() -> findUnassessedDecision(report));
+  }
+
+  private Optional<OutcomeDecision> findDecisionForTargets(OutcomeKey key) {
+    return findDecision(key)
+        .or(() -> key.targets().isEmpty() ? Optional.empty() : findDecision(key.withoutTargets()));
+  }
+
+  /** A report without an assessment precedes all others of its group. */
+  private Optional<OutcomeDecision> findUnassessedDecision(Report report) {
+    return reports
+        .findReport(report.getGroupId())
+        .filter(first -> first.getProof().assessment() == null)
+        .filter(first -> report.getProof().assessment() != null)
+        .stream()
+        .flatMap(first -> reports.listGroup(first.getId()).stream())
+        .map(Report::getProof)
+        .filter(earlier -> earlier.isUnassessedFormOf(report.getProof()))
+        .flatMap(earlier -> findDecision(earlier.getOutcomeKey()).stream())
+        .filter(decision -> decision.decision() == Decision.ACCEPTABLE)
+        .findFirst();
   }
 
   List<String> listAcceptedOutcomeIds() {
@@ -138,7 +162,8 @@ record FindingPolicy(
 
   private boolean isClosed(OutcomeKey key, String groupId) {
     return reports.listGroup(groupId).stream()
-        .anyMatch(variant -> !variant.isOpen() && variant.getProof().getOutcomeKey().equals(key));
+        .anyMatch(
+            variant -> !variant.isOpen() && variant.getProof().getOutcomeKey().isSameOutcome(key));
   }
 
   private Decision getAnswer(Report report) {

@@ -308,6 +308,9 @@ public final class ControllerState implements ReplicatedState {
       }
     } else if (command instanceof StateCommand.MergeRecord merge) {
       new MergeTransitions(this).mergeRecord(merge);
+      if (merge instanceof StateCommand.MergeDeletion) {
+        erasureRequested.set(true);
+      }
     } else {
       throw new IllegalStateException("no transition for " + command.getClass());
     }

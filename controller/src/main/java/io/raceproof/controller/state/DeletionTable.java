@@ -3,6 +3,7 @@ package io.raceproof.controller.state;
 import io.raceproof.protocol.witness.Witness;
 import java.time.Instant;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,11 +29,15 @@ public final class DeletionTable {
 
   boolean precedesDeletion(Witness witness, Collection<String> ids) {
     Instant end = EpochMicros.toInstant(witness.endMicros());
-    return ids.stream().anyMatch(id -> end.isBefore(deletionTimes.getOrDefault(id, Instant.MIN)));
+    return ids.stream().anyMatch(id -> isDeletedAfter(id, end));
   }
 
-  boolean hasDeletion(String id) {
-    return deletionTimes.containsKey(id);
+  boolean isDeletedAfter(String id, Instant time) {
+    return time.isBefore(deletionTimes.getOrDefault(id, Instant.MIN));
+  }
+
+  Map<String, Instant> getDeletionTimes() {
+    return Collections.unmodifiableMap(deletionTimes);
   }
 
   /** Whether the API request with {@code requestHash} has deleted its finding. */

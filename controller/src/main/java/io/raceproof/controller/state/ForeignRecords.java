@@ -25,6 +25,10 @@ public final class ForeignRecords {
               }
             });
     foreign
+        .getDeletions()
+        .getDeletionTimes()
+        .forEach((id, at) -> records.add(new StateCommand.MergeDeletion(id, at)));
+    foreign
         .getLaterCalls()
         .getAllResults()
         .forEach((id, results) -> records.add(new StateCommand.MergeLaterCalls(id, results)));

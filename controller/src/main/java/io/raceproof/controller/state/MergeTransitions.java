@@ -2,12 +2,14 @@ package io.raceproof.controller.state;
 
 import io.raceproof.protocol.finding.OutcomeDecision;
 import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 
 /**
  * Adds the records of another history. What this one has decided, undone or deleted stays so, and a
- * repeated merge adds nothing. Of two backups' decisions on one outcome, the later applies.
+ * repeated merge adds nothing. Of two backups' decisions on one outcome, the later applies, and so
+ * does a deletion in the later backup.
  */
 final class MergeTransitions {
   private final ControllerState state;
@@ -23,6 +25,8 @@ final class MergeTransitions {
       if (tryRecordChange(undo.outcomeId(), undo.at())) {
         state.getDecisions().removeDecision(undo.outcomeId());
       }
+    } else if (record instanceof StateCommand.MergeDeletion deletion) {
+      mergeDeletion(deletion);
     } else if (record instanceof StateCommand.MergeLaterCalls merge) {
       state.getLaterCalls().addForeignResults(merge.occurrenceId(), merge.results());
     } else if (record instanceof StateCommand.MergeReport merge) {
@@ -55,6 +59,36 @@ final class MergeTransitions {
     return applies;
   }
 
+  /** Removes what an older backup has added, unless this history has replayed its race since. */
+  private void mergeDeletion(StateCommand.MergeDeletion deletion) {
+    String id = deletion.id();
+    if (state.getDeletions().isDeletedAfter(id, deletion.at())) {
+      return;
+    }
+    state.getDeletions().addDeletion(id, deletion.at());
+    ReportTable reports = state.getReports();
+    ReplayTransitions replays = new ReplayTransitions(state);
+    state
+        .getSignatures()
+        .findHistory(id)
+        .filter(history -> history.findReport(reports).isEmpty())
+        .filter(history -> history.getIdentity().firstSeenAt().isBefore(deletion.at()))
+        .filter(history -> !history.hasReplayAfter(deletion.at()))
+        .ifPresent(replays::removeSignature);
+    List<Report> group =
+        reports
+            .findReport(id)
+            .map(first -> reports.listGroup(first.getGroupId()))
+            .orElse(List.of());
+    if (!group.isEmpty()
+        && group.stream().allMatch(variant -> isDeleted(variant.getProof()))
+        && state.getSignatures().listHistories().stream()
+            .filter(history -> history.findReport(reports).filter(group::contains).isPresent())
+            .noneMatch(history -> history.hasReplayAfter(deletion.at()))) {
+      group.forEach(replays::deleteReport);
+    }
+  }
+
   private boolean isDeleted(Report.ProofSummary proof) {
     return state.getDeletions().precedesDeletion(proof.witness(), ReportTable.listCauseIds(proof));
   }
@@ -63,7 +97,8 @@ final class MergeTransitions {
     String id = merge.history().getId();
     Optional<Report> report =
         Optional.ofNullable(merge.reportProof()).flatMap(state.getReports()::findVariant);
-    if (state.getDeletions().hasDeletion(id) || (merge.reportProof() != null && report.isEmpty())) {
+    if (state.getDeletions().isDeletedAfter(id, merge.history().getIdentity().firstSeenAt())
+        || (merge.reportProof() != null && report.isEmpty())) {
       return;
     }
     SignatureTable signatures = state.getSignatures();

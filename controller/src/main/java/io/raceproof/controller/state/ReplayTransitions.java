@@ -411,7 +411,7 @@ final class ReplayTransitions {
     return proof.listCauses().stream().map(ReportTable::hashCause).toList();
   }
 
-  private void deleteReport(Report report) {
+  void deleteReport(Report report) {
     removeSignatures(report);
     // A rerun may be queued under the id of a report that was merged into this one.
     List.copyOf(jobs.listJobs()).stream()
@@ -428,7 +428,7 @@ final class ReplayTransitions {
     }
   }
 
-  private void removeSignature(SignatureHistory history) {
+  void removeSignature(SignatureHistory history) {
     jobs.listGroupJobs(history.getId()).forEach(jobs::removeJob);
     signatures.removeSignature(history);
   }

@@ -135,9 +135,23 @@ public final class Report {
           ? assessment.outcomeKey()
           : new OutcomeKey(
               "unassessed_" + Json.formatEnum(diagnosis.harm()),
-              KeyPattern.inferGlob(diagnosis.resources().stream().findFirst().orElse("")),
+              inferKeyGlob(),
               ReportTable.hashCause(listCauses().toString()),
               endpoints);
+    }
+
+    /** Whether {@code later} is no worse than this proof of an earlier release, at its place. */
+    public boolean isUnassessedFormOf(ProofSummary later) {
+      return assessment == null
+          && diagnosis.harm() == later.diagnosis.harm()
+          && diagnosis.severity().compareTo(later.diagnosis.severity()) >= 0
+          && getOutcomeKey().keyPattern().equals(later.inferKeyGlob())
+          && (endpoints.equals(later.endpoints)
+              || witness.signature().equals(later.witness.signature()));
+    }
+
+    private String inferKeyGlob() {
+      return KeyPattern.inferGlob(diagnosis.resources().stream().findFirst().orElse(""));
     }
 
     /** Whether this is a report by default, without a decision. */
@@ -170,7 +184,7 @@ public final class Report {
       }
       return diagnosis.harm() == other.diagnosis.harm()
           && ((assessment == null && other.assessment == null)
-              || getOutcomeKey().equals(other.getOutcomeKey()))
+              || getOutcomeKey().isSameOutcome(other.getOutcomeKey()))
           && (endpoints.equals(other.endpoints)
               || witness.signature().equals(other.witness.signature()));
     }
@@ -548,6 +562,7 @@ public final class Report {
         || (!hasBundle() && added.getStrength() >= proof.getStrength())
         || (isPreview() && added.witness().equals(proof.witness()))
         || added.equals(proof)
+        || addsTargets(added)
         || isReplacedBy(added, command)
         || isStronger(added.getStrength(), added.diagnosis().severity(), added.evidence())) {
       if (!announced && !isProven() && added.isProven()) {
@@ -567,6 +582,14 @@ public final class Report {
       lateEvidence = "";
       markReproduced(added.provenAt());
     }
+  }
+
+  /** Without targets, the shown proof would stand for the same call to every third party. */
+  private boolean addsTargets(ProofSummary added) {
+    return proof.getOutcomeKey().targets().isEmpty()
+        && !added.getOutcomeKey().targets().isEmpty()
+        && added.getStrength() >= proof.getStrength()
+        && added.diagnosis().severity().compareTo(getSeverity()) >= 0;
   }
 
   private boolean isStronger(int strength, Severity severity, Evidence evidence) {
@@ -589,10 +612,32 @@ public final class Report {
     linesHash = rerun.proof().linesHash();
     buildFingerprints = new TreeMap<>(rerun.buildFingerprints());
     pinBuilds(rerun.inputs());
+    if (hasFormat5 && isOtherOutcome(rerun.proof().assessment())) {
+      status = ReportStatus.BENIGN_UNDECIDED;
+      rerunSettingsFingerprint =
+          rerun.inputs() == null ? null : rerun.inputs().settingsFingerprint();
+      rerunNote =
+          "a rerun on the catalog's new build stopped at another outcome, which has no proof: "
+              + rerun.proof().diagnosis().summary()
+              + Verdict.REMEDY_SEPARATOR
+              + "fix that too, or accept its anomaly and run `raceproof retry`";
+      return;
+    }
     markReproduced(rerun.at());
     if (hasFormat5 && isProven()) {
       occurrences.endWithdrawal();
     }
+  }
+
+  /** Whether a rerun has shown neither the proven harm nor, as its search stopped, its absence. */
+  private boolean isOtherOutcome(@Nullable Assessment found) {
+    Assessment shown = proof.assessment();
+    return found != null
+        && shown != null
+        && !shown.proofs().isEmpty()
+        && found.proofs().isEmpty()
+        && found.unverifiedProofs().isEmpty()
+        && !found.outcomeKey().field().equals(shown.outcomeKey().field());
   }
 
   void recordRerun(StateCommand.CompleteJob rerun, boolean upgraded) {

@@ -295,6 +295,10 @@ public final class SignatureHistory {
     return identity;
   }
 
+  boolean hasReplayAfter(Instant time) {
+    return classes.stream().anyMatch(history -> history.lastReplayMillis() > time.toEpochMilli());
+  }
+
   /** Whether this is a finding in the state {@code INCONCLUSIVE} or {@code INCOMPLETE}. */
   boolean isUndecided() {
     return reportId == null && (!isRefuted() || hasOverflowClass());

@@ -63,6 +63,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = StateCommand.UpdateRechecks.class, name = "update_rechecks"),
   @JsonSubTypes.Type(value = StateCommand.ApplyOnce.class, name = "apply_once"),
   @JsonSubTypes.Type(value = StateCommand.MergeDecision.class, name = "merge_decision"),
+  @JsonSubTypes.Type(value = StateCommand.MergeDeletion.class, name = "merge_deletion"),
   @JsonSubTypes.Type(value = StateCommand.MergeUndo.class, name = "merge_undo"),
   @JsonSubTypes.Type(value = StateCommand.MergeLaterCalls.class, name = "merge_later_calls"),
   @JsonSubTypes.Type(value = StateCommand.MergeReport.class, name = "merge_report"),
@@ -241,6 +242,9 @@ public sealed interface StateCommand {
 
   /** The other history set {@code outcomeId} to undecided at {@code at}. */
   record MergeUndo(String outcomeId, Instant at) implements MergeRecord {}
+
+  /** The other history deleted the signature or root cause {@code id} at {@code at}. */
+  record MergeDeletion(String id, Instant at) implements MergeRecord {}
 
   record MergeLaterCalls(String occurrenceId, List<LaterCalls> results) implements MergeRecord {}
 

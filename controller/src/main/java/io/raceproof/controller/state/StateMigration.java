@@ -5,13 +5,16 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.raceproof.controller.blob.BlobId;
 import io.raceproof.controller.blob.BlobStore;
 import io.raceproof.protocol.cluster.ReplayInputs;
+import io.raceproof.protocol.finding.Assessment;
 import io.raceproof.protocol.finding.Proof;
+import io.raceproof.protocol.finding.ProofPreview;
 import io.raceproof.protocol.json.CompressedJson;
 import io.raceproof.protocol.json.Json;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,13 +46,29 @@ final class StateMigration {
     if (command instanceof StateCommand.ConfirmJob confirm) {
       return new StateCommand.ConfirmJob(
           confirm.jobId(),
-          confirm.proof(),
+          confirm.proof().withAssessment(omitTargets(confirm.proof().assessment())),
           confirm.buildFingerprints(),
           omitUsedBuilds(confirm.inputs()),
           confirm.rerunConflict(),
           confirm.at());
     }
+    if (command instanceof StateCommand.PreviewReport report) {
+      ProofPreview preview = report.preview();
+      return new StateCommand.PreviewReport(
+          report.jobId(),
+          preview.withAssessment(Objects.requireNonNull(omitTargets(preview.assessment()))),
+          report.candidate(),
+          report.proof(),
+          report.buildFingerprints(),
+          report.at());
+    }
     return command;
+  }
+
+  private static @Nullable Assessment omitTargets(@Nullable Assessment assessment) {
+    return assessment == null
+        ? null
+        : assessment.withOutcomeKey(assessment.outcomeKey().withoutTargets());
   }
 
   private static @Nullable ReplayInputs omitUsedBuilds(@Nullable ReplayInputs inputs) {
@@ -66,7 +85,7 @@ final class StateMigration {
     if (command instanceof StateCommand.ConfirmJob confirm) {
       return new StateCommand.ConfirmJob(
           confirm.jobId(),
-          confirm.proof().withoutAssessment(),
+          confirm.proof().withAssessment(null),
           confirm.buildFingerprints(),
           confirm.inputs(),
           confirm.rerunConflict(),

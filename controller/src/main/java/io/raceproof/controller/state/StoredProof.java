@@ -42,9 +42,9 @@ public record StoredProof(
     return Report.isRevisable(diagnosis, assessment);
   }
 
-  StoredProof withoutAssessment() {
+  StoredProof withAssessment(@Nullable Assessment replacement) {
     return new StoredProof(
-        id, minimizedCandidate, diagnosis, evidence, services, endpoints, linesHash, null);
+        id, minimizedCandidate, diagnosis, evidence, services, endpoints, linesHash, replacement);
   }
 
   StoredProof withoutLinesHash() {

@@ -11,11 +11,14 @@ import io.raceproof.protocol.config.Configuration;
 import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.config.Glob;
 import io.raceproof.protocol.config.Suppression;
+import io.raceproof.protocol.finding.Assessment;
 import io.raceproof.protocol.finding.Evidence;
 import io.raceproof.protocol.finding.Finding;
 import io.raceproof.protocol.finding.FindingState;
+import io.raceproof.protocol.finding.OutcomeKey;
 import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.ProofCondition;
+import io.raceproof.protocol.finding.ProofKind;
 import io.raceproof.protocol.finding.Severity;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.Anomaly;
@@ -280,6 +283,22 @@ class FindingLifecycleTest {
     leader.replayWitness(createAnomaly(1), createConfirmed(Evidence.OBSERVED, "views:1", "a"));
     leader.replayWitness(createAnomaly(2), createConfirmed(Evidence.OBSERVED, "stock:1", "a"));
 
+    assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.CONFIRMED);
+  }
+
+  @Test
+  void rerunThatShowsOnlyAnotherUnprovenOutcomeConfirmsNothing() throws IOException {
+    Verdict proven = Samples.createOutcome("overdrawn", ProofKind.OVERSELL);
+    leader.replayWitness(createAnomaly(1), proven);
+    Assessment remainder =
+        Samples.createAssessment("repeated", 90, /* likely= */ true)
+            .withOutcomeKey(new OutcomeKey("repeated", "stock:*", "history:*", List.of()));
+
+    rerunOnBuild(2, Samples.createOutcome("lookup", "history:7", remainder));
+    assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.INCONCLUSIVE);
+    assertThat(leader.getOnlyFinding().reason()).contains("another outcome", "history:7");
+
+    rerunOnBuild(3, proven);
     assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.CONFIRMED);
   }
 

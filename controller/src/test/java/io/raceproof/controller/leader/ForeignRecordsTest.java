@@ -4,8 +4,11 @@ import static io.raceproof.controller.leader.StateDeterminismTest.writeSnapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.controller.state.ForeignRecords;
+import io.raceproof.controller.state.ReportTable;
+import io.raceproof.controller.state.SignatureHistory;
 import io.raceproof.controller.state.StateCommand;
 import io.raceproof.protocol.cluster.DecisionStore;
+import io.raceproof.protocol.cluster.FindingStore;
 import io.raceproof.protocol.cluster.LaterCalls;
 import io.raceproof.protocol.cluster.RevisionSource;
 import io.raceproof.protocol.finding.Decision;
@@ -13,6 +16,7 @@ import io.raceproof.protocol.finding.FindingState;
 import io.raceproof.protocol.witness.Witness;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -67,6 +71,43 @@ class ForeignRecordsTest {
     mergeRecords(ForeignRecords.listPrerequisites(foreign.state));
 
     assertThat(running.state.getLaterCalls().getResults(witness)).isEqualTo(found);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, false", "false, false", "true, true", "false, true"})
+  void deletionInTheNewerBackupAppliesUnlessTheRaceHasRecurred(boolean olderFirst, boolean recurs)
+      throws IOException {
+    foreign.reportWorker(TestLeader.WORKER, 1);
+    foreign.replayWitness(Samples.createAnomaly(1), Samples.createConfirmed("lookup"));
+    List<byte[]> older = encodeBackup();
+    foreign.advanceSeconds(1);
+    foreign.getService(FindingStore.class).deleteFinding(foreign.getOnlyFinding().id());
+    foreign.advanceSeconds(1);
+    if (recurs) {
+      foreign.replayWitness(
+          Samples.createAnomalyAt(1, foreign.now), Samples.createConfirmed("lookup"));
+    }
+    List<byte[]> newer = encodeBackup();
+
+    running.submitCommand(StateCommand.encodeBatch(olderFirst ? older : newer));
+    running.submitCommand(StateCommand.encodeBatch(olderFirst ? newer : older));
+
+    assertThat(running.listFindings()).isEqualTo(foreign.listFindings());
+  }
+
+  private List<byte[]> encodeBackup() {
+    List<StateCommand> records = new ArrayList<>(ForeignRecords.listPrerequisites(foreign.state));
+    ReportTable reports = foreign.state.getReports();
+    reports.listReports().forEach(report -> records.add(new StateCommand.MergeReport(report)));
+    for (SignatureHistory history : foreign.state.getSignatures().listHistories()) {
+      records.add(
+          new StateCommand.MergeSignature(
+              history,
+              history.findReport(reports).orElseThrow().getProof(),
+              List.of(),
+              foreign.now));
+    }
+    return records.stream().map(StateCommand::encode).toList();
   }
 
   private void addAnomalies() throws IOException {

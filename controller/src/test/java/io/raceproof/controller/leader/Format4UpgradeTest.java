@@ -111,6 +111,24 @@ class Format4UpgradeTest {
     assertThat(leader.listPosts()).isEmpty();
   }
 
+  @Test
+  void acceptedEarlierReportStaysAcceptedWhenItsRaceRecurs() throws IOException {
+    leader.replayWitness(createAnomaly(1), Samples.createConfirmed("lookup"));
+    upgradeFormat();
+    leader
+        .getService(DecisionStore.class)
+        .decideOutcome(leader.getOnlyFinding().outcomeId(), Decision.ACCEPTABLE, "");
+
+    leader.replayWitness(createAnomaly(1), createOutcome("overdrawn", ProofKind.OVERSELL));
+    assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.BENIGN);
+
+    leader.replayWitness(
+        createAnomaly(2),
+        createOutcome(
+            "lookup", "seats:7", createAssessment("other", 1, false, ProofKind.OVERSELL)));
+    assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.CONFIRMED);
+  }
+
   private void upgradeFormat() throws IOException {
     leader.submitCommand(new StateCommand.UpgradeFormat().encode());
   }

@@ -183,12 +183,26 @@ public final class Inputs {
         .flatMap(root -> Messages.listArguments(root).stream());
   }
 
-  /** Replaces the ids in {@code key} with placeholders, including those that are words. */
+  /**
+   * Replaces the ids in {@code key} with placeholders, including those that are words. A word from
+   * a header or a stored value counts only in a key without another id, and not as its prefix.
+   */
   public String inferPattern(String key) {
+    String pattern = inferPattern(key, argumentWords.stream());
+    if (pattern.contains(KeyPattern.PLACEHOLDER)) {
+      return pattern;
+    }
+    List<String> words = Tokens.streamWords(key).toList();
+    return inferPattern(
+        key, words.stream().filter(word -> ids.contains(word) && !word.equals(words.get(0))));
+  }
+
+  private static String inferPattern(String key, Stream<String> idWords) {
     return KeyPattern.inferPattern(
             Tokens.replaceWords(
                 key.replace(Tokens.NOISE, "0"),
-                argumentWords.stream()
+                idWords
+                    .distinct()
                     .collect(Collectors.toMap(word -> word, word -> ID_MARKER + word))))
         .replace(ID_MARKER, "");
   }

@@ -67,6 +67,11 @@ public record Assessment(
     return Hashing.hashText(outcomeKey.getId() + strength);
   }
 
+  public Assessment withOutcomeKey(OutcomeKey replacement) {
+    return new Assessment(
+        proofs, unwitnessedReason, score, likely, replacement, question, unverifiedProofs, offset);
+  }
+
   public boolean isWitnessed() {
     return unwitnessedReason == null;
   }

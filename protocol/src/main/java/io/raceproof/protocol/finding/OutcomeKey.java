@@ -1,5 +1,6 @@
 package io.raceproof.protocol.finding;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.raceproof.protocol.codec.Hashing;
 import java.util.HexFormat;
 import java.util.List;
@@ -14,21 +15,35 @@ import java.util.stream.Stream;
  * @param keyPattern the contested key as a glob, such as {@code stock:*}
  * @param field the fields or columns that differ; empty for the whole value
  * @param endpoints as {@link Proof#listOutcomeEndpoints} returns them
+ * @param targets the hosts, as globs with their ports, of the calls that differ; empty in a key of
+ *     an earlier release, which stands for any
  */
-public record OutcomeKey(String shape, String keyPattern, String field, List<String> endpoints) {
+public record OutcomeKey(
+    String shape,
+    String keyPattern,
+    String field,
+    List<String> endpoints,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> targets) {
   public static final String ID_PREFIX = "oc-";
 
   private static final String UNTESTED_REPAIR_SUFFIX = "_untested_repair";
 
   public OutcomeKey {
     endpoints = endpoints.stream().distinct().sorted().toList();
+    targets = Stream.ofNullable(targets).flatMap(List::stream).distinct().sorted().toList();
+  }
+
+  public OutcomeKey(String shape, String keyPattern, String field, List<String> endpoints) {
+    this(shape, keyPattern, field, endpoints, List.of());
   }
 
   /** Returns the id under which a decision is stored. Changing it would detach stored decisions. */
   public String getId() {
     long hash = 0;
     for (String part :
-        Stream.concat(Stream.of(shape, keyPattern, field), endpoints.stream()).toList()) {
+        Stream.of(List.of(shape, keyPattern, field), endpoints, targets)
+            .flatMap(List::stream)
+            .toList()) {
       hash = Hashing.combineHashes(hash, Hashing.hashText(part));
     }
     return ID_PREFIX + HexFormat.of().toHexDigits(hash);
@@ -36,7 +51,7 @@ public record OutcomeKey(String shape, String keyPattern, String field, List<Str
 
   /** Returns the key of this outcome beside a job that may repair it, and could not be tested. */
   public OutcomeKey withUntestedRepair() {
-    return new OutcomeKey(shape + UNTESTED_REPAIR_SUFFIX, keyPattern, field, endpoints);
+    return new OutcomeKey(shape + UNTESTED_REPAIR_SUFFIX, keyPattern, field, endpoints, targets);
   }
 
   public boolean hasUntestedRepair() {
@@ -49,11 +64,21 @@ public record OutcomeKey(String shape, String keyPattern, String field, List<Str
             shape.substring(0, shape.lastIndexOf(UNTESTED_REPAIR_SUFFIX)),
             keyPattern,
             field,
-            endpoints)
+            endpoints,
+            targets)
         : this;
   }
 
   public OutcomeKey withEndpoints(List<String> replacement) {
-    return new OutcomeKey(shape, keyPattern, field, replacement);
+    return new OutcomeKey(shape, keyPattern, field, replacement, targets);
+  }
+
+  public OutcomeKey withoutTargets() {
+    return new OutcomeKey(shape, keyPattern, field, endpoints);
+  }
+
+  /** Whether the keys are equal, or differ only in that one names no targets. */
+  public boolean isSameOutcome(OutcomeKey other) {
+    return equals(other) || equals(other.withoutTargets()) || withoutTargets().equals(other);
   }
 }

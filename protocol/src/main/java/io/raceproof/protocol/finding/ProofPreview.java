@@ -50,4 +50,8 @@ public record ProofPreview(
             assessment.outcomeKey(),
             summary));
   }
+
+  public ProofPreview withAssessment(Assessment replacement) {
+    return new ProofPreview(diagnosis, evidence, services, endpoints, linesHash, replacement);
+  }
 }

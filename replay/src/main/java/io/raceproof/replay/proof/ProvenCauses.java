@@ -38,8 +38,9 @@ public record ProvenCauses(List<Long> hashes, Set<String> acceptedOutcomeIds) {
       return false;
     }
     OutcomeKey remainder = found.outcomeKey().withEndpoints(reported.outcomeKey().endpoints());
-    return !remainder.equals(reported.outcomeKey())
-        && acceptedOutcomeIds.contains(remainder.getId());
+    return !remainder.isSameOutcome(reported.outcomeKey())
+        && Stream.of(remainder, remainder.withoutTargets())
+            .anyMatch(key -> acceptedOutcomeIds.contains(key.getId()));
   }
 
   public ProvenCauses withProof(Proof proof) {

@@ -40,14 +40,15 @@ public final class DecisionYaml {
             field: %s
             endpoints: %s
         """
-        .formatted(
-            Json.formatEnum(decision.decision()),
-            key.getId(),
-            quoteValue(decision.reason()),
-            quoteValue(key.shape()),
-            quoteValue(key.keyPattern()),
-            quoteValue(key.field()),
-            quoteValue(key.endpoints()));
+            .formatted(
+                Json.formatEnum(decision.decision()),
+                key.getId(),
+                quoteValue(decision.reason()),
+                quoteValue(key.shape()),
+                quoteValue(key.keyPattern()),
+                quoteValue(key.field()),
+                quoteValue(key.endpoints()))
+        + (key.targets().isEmpty() ? "" : "    targets: " + quoteValue(key.targets()) + "\n");
   }
 
   private static String quoteValue(Object value) {
@@ -73,7 +74,8 @@ public final class DecisionYaml {
 
   private static OutcomeDecision parseDecision(YamlValue entry) {
     YamlFields fields =
-        new YamlFields(entry, "decision", "reason", "shape", "key_pattern", "field", "endpoints");
+        new YamlFields(
+            entry, "decision", "reason", "shape", "key_pattern", "field", "endpoints", "targets");
     YamlValue answer = fields.requireField("decision");
     Decision decision =
         EnumNames.findConstant(Decision.class, answer.asText())
@@ -84,7 +86,11 @@ public final class DecisionYaml {
             fields.requireField("shape").asText(),
             fields.requireField("key_pattern").asRawText(),
             fields.findField("field").map(YamlValue::asRawText).orElse(""),
-            fields.requireField("endpoints").asList().stream().map(YamlValue::asRawText).toList());
+            fields.requireField("endpoints").asList().stream().map(YamlValue::asRawText).toList(),
+            fields.findField("targets").stream()
+                .flatMap(targets -> targets.asList().stream())
+                .map(YamlValue::asRawText)
+                .toList());
     String reason = fields.findField("reason").map(YamlValue::asRawText).orElse("");
     try {
       return new OutcomeDecision(key, decision, reason, null);

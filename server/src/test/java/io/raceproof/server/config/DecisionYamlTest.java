@@ -27,7 +27,10 @@ class DecisionYamlTest {
     String text = " a: \"b\" # 'c' \\ \n\t\u0085\u007f\u2028 é \uD83D\uDE00 ";
     var decision =
         new OutcomeDecision(
-            new OutcomeKey("overdrawn", text, "", List.of(text, "null")), Decision.BUG, text, null);
+            new OutcomeKey("overdrawn", text, "", List.of(text, "null"), List.of(text)),
+            Decision.BUG,
+            text,
+            null);
     String yaml = DecisionYaml.formatDecisions(List.of(decision));
 
     assertThat(parseText("\uFEFF" + yaml.replace("\n", "\r\n")).decisions())

@@ -56,7 +56,15 @@ public record Question(Comparison comparison, Violation violation) {
             .distinct()
             .sorted()
             .collect(Collectors.joining(", ")),
-        List.of());
+        List.of(),
+        cells.stream().filter(cell -> !cell.isState()).map(Question::nameTarget).toList());
+  }
+
+  /** The instances of one third party have one port, and names that differ only in digits. */
+  private static String nameTarget(Cell call) {
+    String target = call.getKey().key().replaceFirst("^\\S* ([^/]*).*", "$1");
+    int portIndex = target.contains(":") ? target.lastIndexOf(':') : target.length();
+    return target.substring(0, portIndex).replaceAll("\\d+", "*") + target.substring(portIndex);
   }
 
   public String createText() {
