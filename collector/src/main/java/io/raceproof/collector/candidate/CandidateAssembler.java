@@ -12,6 +12,7 @@ import io.raceproof.protocol.status.ServiceCoverage;
 import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.MissingEvidence;
+import io.raceproof.protocol.witness.RepeatedCalls;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -133,6 +134,7 @@ final class CandidateAssembler {
   }
 
   private final Platform platform;
+  private final ExtendedPins extendedPins;
   private final CandidateSubmitter submitter;
   private final Lookups lookups;
   private final Supplier<WindowView> views;
@@ -149,6 +151,7 @@ final class CandidateAssembler {
       Consumer<CoverageGap> onGap) {
     this.onGap = onGap;
     this.platform = platform;
+    extendedPins = new ExtendedPins(platform.scheduler());
     submitter = new CandidateSubmitter(platform);
     this.lookups = lookups;
     this.views = views;
@@ -197,8 +200,7 @@ final class CandidateAssembler {
     return jobs.stream()
         .filter(job -> job.pinsLog)
         .mapToLong(job -> job.earliestMicros)
-        .min()
-        .orElse(Long.MAX_VALUE);
+        .reduce(extendedPins.getEarliestMicros(), Math::min);
   }
 
   long getEarliestMicros() {
@@ -357,7 +359,14 @@ final class CandidateAssembler {
         new CandidateSubmitter.Submission(
             candidate,
             job.getRank(),
-            () -> jobs.remove(job),
+            () -> {
+              jobs.remove(job);
+              if (job.pinsLog
+                  && extendedPins.needsExtension(job.earliestMicros)
+                  && RepeatedCalls.containsRepeat(candidate)) {
+                extendedPins.extendPin(job.earliestMicros);
+              }
+            },
             failure -> handleRejection(job, candidate, failure)));
   }
 

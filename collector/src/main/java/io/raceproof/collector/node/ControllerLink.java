@@ -1,6 +1,7 @@
 package io.raceproof.collector.node;
 
 import io.raceproof.collector.candidate.ConsumerDirectory;
+import io.raceproof.collector.candidate.ExtendedPins;
 import io.raceproof.collector.peer.Peers;
 import io.raceproof.collector.platform.Platform;
 import io.raceproof.collector.platform.Worker;
@@ -63,6 +64,7 @@ final class ControllerLink {
   private final RosterUpdateFile updateFile;
   private Supplier<Collection<EmitterRegistration>> connectedEmitters = List::of;
   private final Map<Long, EmitterRegistration> registrations = new LinkedHashMap<>();
+  private final ExtendedPins extendedPins;
   private long reportedMicros;
   private long assignmentEpoch;
   private long requestedEpoch;
@@ -88,6 +90,7 @@ final class ControllerLink {
       Supplier<CollectorHealth> healthSource)
       throws IOException {
     this.platform = platform;
+    extendedPins = new ExtendedPins(platform.scheduler());
     this.peers = peers;
     this.owner = owner;
     this.consumers = consumers;
@@ -125,9 +128,12 @@ final class ControllerLink {
         "A collector has returned with missing batches; requesting a rebuild of all shards");
   }
 
-  /** Returns when the last status that the controller received was sent, or 0. */
+  /**
+   * Returns when the last status that the controller received was sent, or 0. It lags after an
+   * outage.
+   */
   long getReportedMicros() {
-    return reportedMicros;
+    return Math.min(reportedMicros, extendedPins.getEarliestMicros());
   }
 
   void sendHeartbeatIfDue() {
@@ -188,6 +194,9 @@ final class ControllerLink {
         .registrations()
         .forEach(sent -> registrations.remove(sent.origin().emitterId(), sent));
     if (heartbeat.status() != null) {
+      if (reportedMicros != 0 && extendedPins.needsExtension(reportedMicros)) {
+        extendedPins.extendPin(reportedMicros);
+      }
       reportedMicros = sentMicros;
     }
     HeartbeatReply.Assignment assignment = reply.assignment();

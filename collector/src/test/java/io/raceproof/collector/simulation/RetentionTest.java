@@ -200,6 +200,24 @@ class RetentionTest {
   }
 
   @Test
+  void logOutlastsAControllerOutageLongEnoughForASearch() {
+    long startMicros = cluster.collectors.get(0).node.getLogRange().nowMicros();
+    Runnable endOutage =
+        new FaultInjector(cluster).startFault(FaultInjector.Fault.CONTROLLER_OUTAGE);
+    simulation.startRaces();
+    cluster.queue.runFor(150 * SECOND);
+
+    endOutage.run();
+    cluster.queue.runFor(25 * SECOND);
+    assertThat(cluster.collectors.get(0).node.getLogRange().deletedThroughMicros())
+        .isLessThan(startMicros);
+
+    cluster.queue.runFor(30 * SECOND);
+    assertThat(cluster.collectors.get(0).node.getLogRange().deletedThroughMicros())
+        .isGreaterThan(startMicros);
+  }
+
+  @Test
   void backlogOfDeferredWitnessesDoesNotStopRetention() {
     cluster.controller.setSlow(true);
     simulation.startRaces();

@@ -153,7 +153,12 @@ final class AdmissionService implements CandidateSink {
       BlobId stored = access.storeBlob(candidate.compressed().unwrap());
       access.commitInBatch(
           new StateCommand.EnqueueCandidate(
-              witness, candidate.conflict(), stored, access.getTime(), /* samplesReports= */ true));
+              witness,
+              candidate.conflict(),
+              stored,
+              access.getTime(),
+              /* samplesReports= */ true,
+              candidate.repeatsCall()));
     } else if (access.callLocked(state -> isUntested(state, witness))) {
       // A failure would make the collector resend the traces and retain its log.
       access.commitCommand(

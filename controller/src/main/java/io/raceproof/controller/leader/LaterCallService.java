@@ -55,6 +55,9 @@ public final class LaterCallService {
 
   private static final int MAX_DROP_COUNT = 256;
 
+  /** The caller checks between these rounds that it still leads. */
+  private static final int MAX_SEARCH_COUNT = 32;
+
   private final StateAccess access;
   private final CoverageTracker coverage;
   private final Supplier<Configuration> configuration;
@@ -92,8 +95,15 @@ public final class LaterCallService {
     this.configuration = configuration;
   }
 
-  /** Runs at most one search, and drops those whose candidates are gone. */
-  public void runDueSearch(Searcher searcher) throws IOException {
+  /** Runs the searches that are due, and drops those whose candidates are gone. */
+  public void runDueSearches(Searcher searcher) throws IOException {
+    int count = 0;
+    while (count < MAX_SEARCH_COUNT && tryRunSearch(searcher)) {
+      count++;
+    }
+  }
+
+  private boolean tryRunSearch(Searcher searcher) throws IOException {
     Duration maxStaleness = configuration.get().declarations().maxStaleness();
     long nowMicros = access.callLocked(state -> EpochMicros.of(coverage.getClusterTime()));
     retryMicros.values().removeIf(micros -> micros <= nowMicros);
@@ -118,6 +128,7 @@ public final class LaterCallService {
       access.commitCommand(new StateCommand.SaveLaterCalls(id, results, nowMicros));
       retryMicros.remove(id);
     }
+    return selected.isPresent();
   }
 
   private Optional<DueSearch> selectSearch(

@@ -327,6 +327,15 @@ public final class ControllerState implements ReplicatedState {
           .listHistories()
           .forEach(history -> history.getKeptCandidates().markUndecidedDue());
     }
+    if (!hasFormat(5) && version >= 5) {
+      getJobs().listJobs().stream()
+          .filter(job -> job.priority() != Priority.RERUN)
+          .forEach(getLaterCalls()::addSearchIfSuspicious);
+      getReports().listReports().stream()
+          .filter(Report::isDuplicateEffect)
+          .flatMap(report -> report.findRecheck().stream())
+          .forEach(recheck -> getLaterCalls().addSearch(recheck.job()));
+    }
     formatVersion = Math.max(formatVersion, version);
   }
 

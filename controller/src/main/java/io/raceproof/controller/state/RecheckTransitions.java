@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies proofs and the results of rechecks to each report's {@link ReportEvidence}. */
 final class RecheckTransitions {
+  private static final int MAX_REPETITION_COUNT = 2;
+
   private final ReportTable reports;
   private final JobTable jobs;
   private final LaterCallTable laterCalls;
@@ -39,7 +41,13 @@ final class RecheckTransitions {
   List<Report> applyVerdict(Job job, Verdict verdict) {
     if (!(verdict instanceof Verdict.Benign benign)) {
       List<Report> rechecked = listRechecked(job, /* early= */ false);
-      rechecked.forEach(this::abandonRecheck);
+      for (Report report : rechecked) {
+        if (hasFormat5 && verdict instanceof Verdict.Inconclusive && needsRepetition(report)) {
+          report.getEvidence().repeatNext();
+        } else {
+          abandonRecheck(report);
+        }
+      }
       return rechecked;
     }
     // A new reader's retry of a kept candidate can precede the recheck.
@@ -118,7 +126,8 @@ final class RecheckTransitions {
     if (command.inputs() == null) {
       return;
     }
-    Recheck recheck = new Recheck(job, command.inputs().readers(), /* queued= */ false);
+    Recheck recheck =
+        new Recheck(job, command.inputs().readers(), /* queued= */ false, /* failureCount= */ 0);
     if (!deferred && added.equals(report.getProof())) {
       if (!hasFormat5 || !wasProven) {
         evidence.clearOccurrences();
@@ -155,6 +164,14 @@ final class RecheckTransitions {
     evidence.listRechecks().stream()
         .filter(recheck -> lostIds.contains(recheck.job().candidate()))
         .forEach(recheck -> evidence.removeWitness(recheck.job().witness()));
+  }
+
+  /** The failure may be transient. The search for later calls can decide without a replay. */
+  private boolean needsRepetition(Report report) {
+    Recheck recheck = report.findRecheck().orElseThrow();
+    return recheck.failureCount() < MAX_REPETITION_COUNT
+        && !(report.isDuplicateEffect()
+            && laterCalls.describePossibleOffset(recheck.job().witness()).isPresent());
   }
 
   /** A repair of a {@code business} key leaves an anomaly. A checker's rejection is no repair. */

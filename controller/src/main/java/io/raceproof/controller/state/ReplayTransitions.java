@@ -96,7 +96,9 @@ final class ReplayTransitions {
             history.getClassHistory(witness).isUntested());
 
     jobs.addJob(job);
-    if (laterCalls != null) {
+    if (laterCalls != null && command.repeatsCall()) {
+      laterCalls.addSearch(job);
+    } else if (laterCalls != null) {
       laterCalls.addSearchIfSuspicious(job);
     }
     history.clearIncomplete(witness);

@@ -87,6 +87,10 @@ final class ReportEvidence {
     return next.map(Recheck::job);
   }
 
+  void repeatNext() {
+    rechecks.set(0, rechecks.get(0).withFailure());
+  }
+
   void removeWitness(Witness witness) {
     rechecks.removeIf(recheck -> recheck.hasWitness(witness));
     deferredRechecks.removeIf(recheck -> recheck.hasWitness(witness));

@@ -131,14 +131,29 @@ public sealed interface StateCommand {
 
   record UntestedClass(String signatureId, WitnessClass witnessClass) {}
 
-  /** {@code samplesReports} is false only in log entries of releases that did not. */
+  /**
+   * Queues a candidate.
+   *
+   * @param samplesReports false only in log entries of releases that did not
+   * @param repeatsCall whether its calls need a search for refunds. Only format 5 reads this
+   */
   record EnqueueCandidate(
       Witness witness,
       ConflictSummary conflict,
       BlobId candidate,
       Instant at,
-      boolean samplesReports)
-      implements StateCommand {}
+      boolean samplesReports,
+      boolean repeatsCall)
+      implements StateCommand {
+    public EnqueueCandidate(
+        Witness witness,
+        ConflictSummary conflict,
+        BlobId candidate,
+        Instant at,
+        boolean samplesReports) {
+      this(witness, conflict, candidate, at, samplesReports, /* repeatsCall= */ false);
+    }
+  }
 
   /** Queues the kept candidates of some signatures. */
   record EnqueueRetries(List<String> signatureIds, Instant at) implements StateCommand {}

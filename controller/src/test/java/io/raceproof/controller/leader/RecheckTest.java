@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.controller.state.EpochMicros;
 import io.raceproof.controller.state.StateCommand;
+import io.raceproof.protocol.cluster.CandidateSink;
 import io.raceproof.protocol.cluster.CollectorHealth;
 import io.raceproof.protocol.cluster.CollectorHeartbeat;
 import io.raceproof.protocol.cluster.CollectorRegistry;
@@ -16,6 +17,7 @@ import io.raceproof.protocol.cluster.EmitterRoster;
 import io.raceproof.protocol.cluster.FindingStore;
 import io.raceproof.protocol.cluster.LaterCalls;
 import io.raceproof.protocol.cluster.Member;
+import io.raceproof.protocol.cluster.PackedCandidate;
 import io.raceproof.protocol.cluster.ReaderRegistry;
 import io.raceproof.protocol.cluster.ReplayJob;
 import io.raceproof.protocol.cluster.Role;
@@ -265,6 +267,49 @@ class RecheckTest {
 
     assertThat(recheck.deployedDigests()).containsEntry(Samples.SERVICE, "build-2");
     assertThat(leader.getOnlyFinding().reason()).contains("withdrawn", "POST /refunds");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, ANOMALY", "3, CONFIRMED"})
+  void inconclusiveRecheckIsRepeatedTwice(int failureCount, FindingState expectedState)
+      throws IOException {
+    replayNewWitness(PROVEN);
+    leader.advanceSeconds(65);
+    for (int count = 0; count < failureCount; count++) {
+      leader.completeJob(leaseAfter(1), new Verdict.Inconclusive("a start timed out", "wait"));
+    }
+
+    ReplayJob last = leaseAfter(1);
+    if (last != null) {
+      leader.completeJob(last, OFFSET);
+    }
+
+    assertThat(leader.getOnlyFinding().state()).isEqualTo(expectedState);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, NONE", "false, OVERWRITTEN_READ"})
+  void repeatedCallWithoutAnAnomalyAndAJobFromFormat4GetTheirSearch(
+      boolean hasFormat5, Anomaly anomaly) throws IOException {
+    List<LaterCalls> found = List.of(new LaterCalls(1, 0, List.of(), 0, false, true));
+    leader.searcher = (candidate, known, complete, lossyServices) -> found;
+    leader.state.resetState();
+    leader.submitCommand(new StateCommand.UpgradeFormat(hasFormat5 ? 5 : 4, 0).encode());
+    Witness witness = Samples.moveWitness(Samples.createWitness(1, 1, anomaly), leader.now);
+    PackedCandidate packed =
+        PackedCandidate.of(Samples.createCandidate(witness, Samples.SERVICE, "build-1"));
+    leader
+        .getService(CandidateSink.class)
+        .submitCandidate(
+            new PackedCandidate(
+                witness,
+                packed.conflict(),
+                List.of(),
+                packed.compressed(),
+                /* repeatsCall= */ true));
+    leader.submitCommand(new StateCommand.UpgradeFormat().encode());
+
+    assertThat(leaseAfter(300).laterCalls()).isEqualTo(found);
   }
 
   @Test

@@ -107,7 +107,7 @@ final class TestLeader implements Consensus {
     for (int second = 0; second < seconds; second++) {
       now = now.plusSeconds(1);
       try {
-        getService(LaterCallService.class).runDueSearch(searcher);
+        getService(LaterCallService.class).runDueSearches(searcher);
       } catch (NoSuchFileException lostBlob) {
         // A node logs this, and maintenance then removes the job.
       }

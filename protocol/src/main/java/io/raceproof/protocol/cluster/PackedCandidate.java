@@ -5,6 +5,7 @@ import io.raceproof.protocol.json.CompressedJson;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.ConflictSummary;
 import io.raceproof.protocol.witness.MissingEvidence;
+import io.raceproof.protocol.witness.RepeatedCalls;
 import io.raceproof.protocol.witness.Witness;
 import java.util.List;
 
@@ -14,13 +15,23 @@ import java.util.List;
  *
  * @param compressed the candidate as {@link CompressedJson}; empty if it exceeds {@link
  *     #MAX_COMPRESSED_BYTES}, in which case {@code missingEvidence} is not empty
+ * @param repeatsCall see {@link RepeatedCalls}; false from a collector of an earlier release
  */
 public record PackedCandidate(
     Witness witness,
     ConflictSummary conflict,
     List<MissingEvidence> missingEvidence,
-    Bytes compressed) {
+    Bytes compressed,
+    boolean repeatsCall) {
   public static final int MAX_COMPRESSED_BYTES = 4 << 20;
+
+  public PackedCandidate(
+      Witness witness,
+      ConflictSummary conflict,
+      List<MissingEvidence> missingEvidence,
+      Bytes compressed) {
+    this(witness, conflict, missingEvidence, compressed, /* repeatsCall= */ false);
+  }
 
   public static PackedCandidate of(Candidate candidate) {
     byte[] compressed;
@@ -39,7 +50,8 @@ public record PackedCandidate(
         candidate.witness(),
         ConflictSummary.of(candidate),
         candidate.missingEvidence(),
-        Bytes.wrap(compressed));
+        Bytes.wrap(compressed),
+        RepeatedCalls.containsRepeat(candidate));
   }
 
   private static PackedCandidate createOversized(Candidate candidate, String detail) {

@@ -6,6 +6,7 @@ import io.raceproof.protocol.cluster.CollectorDirectory;
 import io.raceproof.protocol.cluster.ExampleSource;
 import io.raceproof.protocol.cluster.LaterCalls;
 import io.raceproof.protocol.cluster.LogRange;
+import io.raceproof.protocol.cluster.PackedCandidate;
 import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.config.Dependency;
 import io.raceproof.protocol.config.Glob;
@@ -218,6 +219,22 @@ class WitnessLookupTest {
 
     assertThat(search.hasCaller(List.of("search"))).isFalse();
     assertThat(search.hasCaller(List.of("search", "shop"))).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "/v1/charges?order=o71&key=a1, /v1/charges?order=o71&key=b2, true",
+    "/v1/charges?user=ann, /v1/charges?user=ann, true",
+    "/v1/charges?order=o71, /v1/charges?order=o72, false",
+    "/v1/charges?order=o71, /v1/mails?order=o71, false"
+  })
+  void callsOfOneRouteThatShareAnIdMayBeDuplicates(String uri, String otherUri, boolean expected) {
+    Candidate candidate =
+        TraceBuilder.createCandidate(
+            new TraceBuilder(11, 0, 900).addCall(100, 200, uri, "{}"),
+            new TraceBuilder(12, 0, 900).addCall(100, 200, otherUri, "{}"));
+
+    assertThat(PackedCandidate.of(candidate).repeatsCall()).isEqualTo(expected);
   }
 
   private Declarations createDeclarations() {

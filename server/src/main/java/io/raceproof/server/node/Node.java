@@ -215,7 +215,7 @@ public final class Node implements AutoCloseable {
             LATER_CALL_INTERVAL,
             () -> {
               if (controller.isLeader()) {
-                controller.getService(LaterCallService.class).runDueSearch(searcher);
+                controller.getService(LaterCallService.class).runDueSearches(searcher);
               }
             }));
   }
