@@ -5,8 +5,8 @@ The table has the bugs that were known at `16e159c7`, and all that were found in
 
 | State | Meaning | Rows |
 |---|---|---|
-| Fixed | The named test guards the fix | 139 |
-| Open | The named test or case is expected to fail, and a named command has shown the bug. A bug that is partly fixed is open, with what remains | 265 |
+| Fixed | The named test guards the fix | 155 |
+| Open | The named test or case is expected to fail, and a named command has shown the bug. A bug that is partly fixed is open, with what remains | 262 |
 | No possible fix | A journal entry shows that | 0 |
 | Scope | A [limit](../docs/limits.md) that breaks no promise | 10 |
 
@@ -66,7 +66,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | C9 | A race with a webhook is `refuted` if no id shows the webhook's cause | Open | None | |
 | C10 | A race whose read and write are separate requests behind a hop that drops the context is `refuted` | Open | None | |
 | C11 | A candidate is judged without a silent second consumer, or a branch that has left the log | Open | None | |
-| C12 | A decision also covers keys and fields that differ in a word of the request | Open | None | [gateway-outcome](bugs/gateway-outcome.md) |
+| C12 | A decision also covers keys and fields that differ in a word of the request | Open | None | [word-id-in-a-decision](bugs/word-id-in-a-decision.md) |
 | C13 | A long workflow, or one whose requests share only a login, is not joined | Open | None | [W16](bugs/W16.md) |
 | C14 | A handler's work after its response counts as before its caller's next step | Open | None | [W22](bugs/W22.md) |
 | C15 | At the first try, 2 of 47 blind bugs and 2 of 38 races of public applications were `refuted` | Open | None | The first two are anomalies now, and no unseen set has run since |
@@ -292,7 +292,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | proofs-3 | A rerun misjudges a build that reads a minimized word | Fixed | `RerunIT`, `finds/proofs/minimized-request`, `finds/proofs/minimized-fix` | [rerun-with-tokens](bugs/rerun-with-tokens.md) |
 | proofs-4 | Calls that the gateway deduplicates are reported as a double charge | Fixed | `ThirdPartyRepeatTest`, `finds/proofs/request-id`, `finds/proofs/balanced-key`, `finds/proofs/array-key` | [deduplicated-calls](bugs/deduplicated-calls.md) |
 | proofs-5 | A double charge is `refuted` if a nested field has the idempotency key's name | Fixed | `ThirdPartyRepeatTest`, `finds/proofs/nested-key` | [deduplicated-calls](bugs/deduplicated-calls.md) |
-| proofs-6 | A fixed report stays `confirmed` because of another outcome | Open | None; `finds/proofs/accepted-remainder` passes | Fixed once the owner accepts that outcome and runs `retry` (`ProvenCausesTest`, [accepted-remainder](bugs/accepted-remainder.md)). Until then the report keeps its old text |
+| proofs-6 | A fixed report stays `confirmed` because of another outcome | Fixed | `ProvenCausesTest`, `FindingLifecycleTest`, `finds/proofs/accepted-remainder` | [accepted-remainder](bugs/accepted-remainder.md) |
 | proofs-7 | A race on the old build reopens a fixed report for good | Fixed | `RerunBuildsTest`, `finds/proofs/rolling-fix` | [rerun-on-another-build](bugs/rerun-on-another-build.md) |
 | proofs-8 | A lost count is reported as a lost write of the field beside it | Fixed | `ClaimCheckTest`, `RefusalByBranchTest`, `finds/proofs/edit-counter`, `finds/proofs/replaced-profile` | [refusal-guessed-from-text](bugs/refusal-guessed-from-text.md) |
 | proofs-9 | A status query by `POST`, or another customer's refund, hides a double charge | Fixed | `RecheckTest`, `WitnessLookupTest`, `finds/proofs/status-query`, `finds/proofs/single-refund` | [one-occurrence-decides-a-report](bugs/one-occurrence-decides-a-report.md) |
@@ -300,7 +300,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | proofs-11 | A report stays `fixed` when the service that its fix calls regresses | Fixed | `RerunBuildsTest`, `finds/proofs/callee-regression` | [rerun-on-another-build](bugs/rerun-on-another-build.md) |
 | proofs-12 | A correct sale is reported because of its result code | Fixed | `RefusalByBranchTest`, `finds/proofs/result-code` | [refusal-guessed-from-text](bugs/refusal-guessed-from-text.md) |
 | proofs-13 | A lost update on an expiring key is reported if its time to live was not probed | Fixed | `UnknownInputTest`, `TtlEstimatorTest`, `RedisStoreTest`, `finds/proofs/missed-expiry`, `finds/proofs/unprobed-expiry` | [failed-experiment-means-no](bugs/failed-experiment-means-no.md) |
-| proofs-14 | An accepted race is reported again for each user whose name has no digit | Open | `open/proofs/word-id` | |
+| proofs-14 | An accepted race is reported again for each user whose name has no digit | Fixed | `ProofsTest`, `finds/proofs/word-id` | [word-id-in-a-decision](bugs/word-id-in-a-decision.md) |
 | proofs-15 | A double charge is listed as a duplicate mail | Fixed | `ThirdPartyRepeatTest`, `finds/proofs/receipt-title` | [deduplicated-calls](bugs/deduplicated-calls.md) |
 | proofs-16 | A report keeps the line numbers of its first build | Fixed | `ShownProofTest`, `finds/proofs/stale-lines` | [first-proof-is-kept](bugs/first-proof-is-kept.md) |
 | proofs-17 | A page that stores its visit's time makes a lost update `benign` | Fixed | `ShownHarmTest`, `finds/proofs/visit-time` | [repair-that-never-happens](bugs/repair-that-never-happens.md) |
@@ -370,18 +370,16 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | messaging-12 | The agent's header takes a Kafka record over `max.request.size` | Fixed | `SendTest`, `finds/messaging/record-size-limit` | [record-size-limit](bugs/record-size-limit.md) |
 | operations-1 | A double charge is never reported if the service later updates the stored charge | Open | `open/operator/charge-then-description` | [update-taken-for-refund](bugs/update-taken-for-refund.md) |
 | operations-2 | A double charge is never replayed after minutes of refunded ones | Fixed | `RecheckTest`, `finds/operator/charge-after-refunded-charges` | [backoff-after-refunds](bugs/backoff-after-refunds.md) |
-| operations-3 | Accepting a duplicate at one third party silences double charges at another | Open | `open/operator/decision-covers-other-host` | [decision-covers-another-host](bugs/decision-covers-another-host.md) |
+| operations-3 | Accepting a duplicate at one third party silences double charges at another | Fixed | `OutcomeTargetTest`, `finds/operator/decision-covers-other-host` | [decision-covers-another-host](bugs/decision-covers-another-host.md) |
 | operations-4 | A backup that a snapshot has overtaken cannot be restored | Fixed | `LogGapTest`, `finds/operator/backup-during-snapshot` | [backup-gap](bugs/backup-gap.md) |
 | operations-5 | A backup from before a controller's replacement does not start | Open | `open/operator/restore-after-replacement`, `open/operator/restore-after-one-replacement` | [restore-with-replaced-voters](bugs/restore-with-replaced-voters.md) |
 | operations-6 | One slow layer download stops a worker's replays | Open | `open/operator/slow-layer` | [slow-layer-blocks-slots](bugs/slow-layer-blocks-slots.md) |
-| operations-7 | An accepted report of `3e4ec1ee` is `confirmed` and posted again | Open | `open/operator/upgrade-then-decision` | [decision-on-an-old-report](bugs/decision-on-an-old-report.md) |
+| operations-7 | An accepted report of `3e4ec1ee` is `confirmed` and posted again | Fixed | `Format4UpgradeTest`, `finds/operator/upgrade-then-decision` | [decision-on-an-old-report](bugs/decision-on-an-old-report.md) |
 | operations-8 | With a draining collector, one crash stops all ingestion | Open | `open/operator/crash-beside-drained`, `open/operator/drain-without-peer` | [crash-beside-a-drain](bugs/crash-beside-a-drain.md) |
 | operations-9 | A restore brings back ended emitters, which block reports | Open | `open/operator/restore-after-deploy` | [restore-revives-emitters](bugs/restore-revives-emitters.md) |
 | operations-10 | A delayed `drain` undoes a later `undrain` | Fixed | `MembershipTest`, `finds/operator/repeated-drain` | [repeated-command](bugs/repeated-command.md) |
 | operations-11 | One invalid `include` file keeps any node from restarting | Open | `open/operator/restart-with-invalid-include` | [invalid-include-blocks-restarts](bugs/invalid-include-blocks-restarts.md) |
-| overload-1 | A refunded duplicate stays a report if its second replay is inconclusive, as after a worker's pause | Open | `open/history/paused-recheck` | |
 | overload-2 | A worker's pause leaves a real double charge `inconclusive` for good | Fixed | `SandboxFailureIT.jobThatTimesOutDuringAPauseGetsNoVerdict`, `finds/history/paused-validation`, `finds/history/paused-worker` | [paused-worker](bugs/paused-worker.md) |
-| overload-3 | After a controller outage of over two minutes, its double charges are only anomalies | Open | `open/history/controller-outage` | |
 | overload-4 | A race that is replayed while two collectors are down stays an anomaly after they return | Fixed | `ReplacedCollectorTest`, `finds/history/two-absent-collectors` | [replaced-collector-blocked-replays](bugs/replaced-collector-blocked-replays.md) |
 | overload-5 | After one collector's loss, a hot row that fits the heap is evicted | Open | `open/history/hot-row-takeover` | |
 | review-1 | All ingestion stalls when a long replay of the log ends | Fixed | `AnalysisCostTest` | [slow-analysis-withheld-credits](bugs/slow-analysis-withheld-credits.md) |
@@ -433,7 +431,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | fixes-36 | After the fix of proofs-13, no oversell was proven on a Redis client's event loop | Fixed | `RedisSafetyIT.commandOfAnEventLoopHasTheTtlOfItsKey`, `ReactiveReplayIT` | [event-loop-ttl](bugs/event-loop-ttl.md) |
 | check-1 | Of two merged backups, the older one's decision wins | Fixed | `ForeignRecordsTest`, `finds/operator/merge-older-decision` | [merge-kept-an-older-decision](bugs/merge-kept-an-older-decision.md) |
 | check-2 | A queued, refunded duplicate is reported after the collectors' logs are lost | Fixed | `WitnessLookupTest`, `finds/operator/restore-without-refund` | [refund-lost-in-a-restore](bugs/refund-lost-in-a-restore.md) |
-| check-3 | Merging an older backup brings back a deleted finding | Open | `open/operator/merge-older-deletion` | [merge-revives-a-deleted-finding](bugs/merge-revives-a-deleted-finding.md) |
+| check-3 | Merging an older backup brings back a deleted finding | Fixed | `ForeignRecordsTest`, `finds/operator/merge-older-deletion` | [merge-revives-a-deleted-finding](bugs/merge-revives-a-deleted-finding.md) |
 | check-4 | After a node's pause, a client without `revision` gets status 409 | Open | `open/operator/decisions-after-pause` | [conflict-after-a-pause](bugs/conflict-after-a-pause.md) |
 | check-5 | In a rolling upgrade from `16e159c7`, 15 races were reported late, some after 485 s | Open | `bin/fault-test --scenario upgrade --decisions --events-per-second 1000 --seed 7` | One run at a load average of 130 to 196. Load is the likely cause, but is not shown to be |
 | check-6 | Pools with one URL get the last pool's schema | Fixed | `ServerMonitorIT`, `finds/clients/schema-property` | [schema-of-another-pool](bugs/schema-of-another-pool.md) |
@@ -454,7 +452,10 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | upgrades-4 | The build of a stubbed callee is neither recorded nor pinned | Fixed | `BuildChoiceTest`, `finds/rollout/callee-recorded`, `finds/rollout/callee-canary` | [lost-pins](bugs/lost-pins.md) |
 | upgrades-5 | Only the shown proof pins a build | Fixed | `RerunBuildsTest`, `BuildChoiceTest`, `finds/rollout/hotfix-beside-canary`, `finds/rollout/reopened-canary`, `finds/rollout/upgraded-canary` | [lost-pins](bugs/lost-pins.md) |
 | upgrades-6 | A canary's return does not reopen its report | Fixed | `RerunBuildsTest`, `finds/rollout/canary-restart` | [lost-pins](bugs/lost-pins.md) |
-| upgrades-7 | A double charge that is queued during the upgrade is never posted | Open | `open/operator/charge-queued-in-upgrade` | [charge-queued-in-upgrade](bugs/charge-queued-in-upgrade.md) |
+| frameworks-11 | A double charge whose class looks harmless is only an anomaly after four minutes in the queue | Fixed | `RecheckTest` | [refund-search-comes-too-late](bugs/refund-search-comes-too-late.md) |
+| overload-1 | An inconclusive recheck leaves a refunded duplicate a report | Fixed | `RecheckTest`, `finds/history/paused-recheck` | [refund-search-comes-too-late](bugs/refund-search-comes-too-late.md) |
+| overload-3 | After a controller outage of over two minutes, its double charges are only anomalies | Fixed | `RetentionTest`, `finds/history/controller-outage` | [refund-search-comes-too-late](bugs/refund-search-comes-too-late.md) |
+| upgrades-7 | A double charge that waits 105 s in the queue before the switch to format 5 is only an anomaly | Open | None | [refund-search-comes-too-late](bugs/refund-search-comes-too-late.md) |
 
 ## Leads
 

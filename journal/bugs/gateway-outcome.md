@@ -6,5 +6,5 @@
   Letting a new key inherit the old one's decision was rejected, because nothing records which endpoint the owner meant.
 - **Fix:** The key of a forwarded request has both. Keys of direct requests are unchanged.
 - **Cost:** A decision that was made behind a gateway stays with its stored report, and the next proof asks again.
-- **Open:** Two keys that differ only in a word of the request still share a decision, because such a word cannot be told from an id.
+- **Open:** Two keys that differ only in a word of the request still share a decision, because such a word [cannot be told from an id](word-id-in-a-decision.md).
 - **Test:** `ProofEndpointsTest`.

@@ -38,9 +38,12 @@ public record ProvenCauses(List<Long> hashes, Set<String> acceptedOutcomeIds) {
       return false;
     }
     OutcomeKey remainder = found.outcomeKey().withEndpoints(reported.outcomeKey().endpoints());
-    return !remainder.isSameOutcome(reported.outcomeKey())
-        && Stream.of(remainder, remainder.withoutTargets())
-            .anyMatch(key -> acceptedOutcomeIds.contains(key.getId()));
+    return !remainder.isSameOutcome(reported.outcomeKey()) && isAccepted(remainder);
+  }
+
+  boolean isAccepted(OutcomeKey outcome) {
+    return Stream.of(outcome, outcome.withoutTargets())
+        .anyMatch(key -> acceptedOutcomeIds.contains(key.getId()));
   }
 
   public ProvenCauses withProof(Proof proof) {

@@ -96,9 +96,7 @@ final class TrialJudge {
       return false;
     }
     RunResult result = Objects.requireNonNull(results.get(anomaly.certificate().suspect()));
-    return known
-        .acceptedOutcomeIds()
-        .contains(new ProofBuilder(context, anomaly, result, result).createOutcomeKey().getId());
+    return known.isAccepted(new ProofBuilder(context, anomaly, result, result).createOutcomeKey());
   }
 
   JudgedRun judgeRun(Schedule schedule, RunResult result) {
