@@ -4,6 +4,8 @@
 RACEPROOF_ROOT=$(cd "$(dirname "${BASH_SOURCE[0]}")/../.." && pwd)
 RACEPROOF_TOOLS=${RACEPROOF_TOOLS:-$RACEPROOF_ROOT/.tools}
 JAVA=${JAVA_HOME:+$JAVA_HOME/bin/}java
+# shellcheck disable=SC2034
+PRIVATE_NAMESPACES=(unshare --map-root-user --net --mount --pid --fork --kill-child --mount-proc)
 export RACEPROOF_ROOT JAVA PATH="$PATH:$RACEPROOF_TOOLS/bin"
 
 log_progress() { printf 'raceproof: %s\n' "$*" >&2; }

@@ -45,7 +45,7 @@ public final class RaceproofCluster implements BatchTarget {
   private final NodeClient reader;
   private final List<ProcessHandle> collectorProcesses = new ArrayList<>();
 
-  RaceproofCluster(
+  public RaceproofCluster(
       List<String> controllerUrls, List<String> dataAddresses, @Nullable Credentials credentials)
       throws IOException {
     this.controllerUrls = controllerUrls;
@@ -116,10 +116,17 @@ public final class RaceproofCluster implements BatchTarget {
   }
 
   public ClusterStatus getStatus() throws IOException {
-    return Json.decodeValue(
-        reader.sendRequest(
-            controllerUrls.get(0), NodeClient.Request.get("/api/v1/status", REQUEST_TIMEOUT)),
-        ClusterStatus.class);
+    IOException failure = new IOException("none of " + controllerUrls + " returned a status");
+    for (String url : controllerUrls) {
+      try {
+        return Json.decodeValue(
+            reader.sendRequest(url, NodeClient.Request.get("/api/v1/status", REQUEST_TIMEOUT)),
+            ClusterStatus.class);
+      } catch (IOException e) {
+        failure.addSuppressed(e);
+      }
+    }
+    throw failure;
   }
 
   ReplayQueue connectReplayQueue() {

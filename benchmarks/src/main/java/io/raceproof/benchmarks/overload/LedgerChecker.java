@@ -4,12 +4,15 @@ import io.raceproof.benchmarks.ingest.PlantedConflicts;
 import io.raceproof.benchmarks.ingest.RaceproofCluster;
 import io.raceproof.protocol.batch.EmitterLedger;
 import io.raceproof.protocol.concurrent.PeriodicTask;
+import io.raceproof.protocol.status.ClusterStatus;
 import io.raceproof.protocol.status.EventCounts;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** Compares the cluster's ledger with the emitters' own counts, once per second. Thread-safe. */
 final class LedgerChecker implements AutoCloseable {
@@ -19,7 +22,10 @@ final class LedgerChecker implements AutoCloseable {
   private final boolean exclusive;
   private final AtomicInteger sampleCount = new AtomicInteger();
   private final List<EventCounts> wrongSamples = new CopyOnWriteArrayList<>();
+  private final AtomicLong longestIntervalNanos = new AtomicLong();
   private final PeriodicTask poller;
+  private volatile long sampledAtNanos = System.nanoTime();
+  private volatile @Nullable ClusterStatus latestStatus;
 
   /** Unless {@code exclusive}, the cluster also counts the events of other generators. */
   LedgerChecker(
@@ -33,6 +39,16 @@ final class LedgerChecker implements AutoCloseable {
 
   int getSampleCount() {
     return sampleCount.get();
+  }
+
+  @Nullable ClusterStatus findLatestStatus() {
+    return latestStatus;
+  }
+
+  /** Returns the longest time between two answers to {@code status} since the last call. */
+  Duration takeLongestInterval() {
+    return Duration.ofNanos(
+        Math.max(longestIntervalNanos.getAndSet(0), System.nanoTime() - sampledAtNanos));
   }
 
   List<EventCounts> listWrongSamples() {
@@ -61,7 +77,11 @@ final class LedgerChecker implements AutoCloseable {
   }
 
   private void checkSample() throws IOException {
-    EventCounts sample = cluster.getStatus().events();
+    ClusterStatus status = cluster.getStatus();
+    latestStatus = status;
+    longestIntervalNanos.accumulateAndGet(System.nanoTime() - sampledAtNanos, Math::max);
+    sampledAtNanos = System.nanoTime();
+    EventCounts sample = status.events();
     SessionFleet.Counts generated = fleet.getCounts();
     long plantedCount = conflicts.getEventCount();
     boolean balanced =

@@ -21,8 +21,10 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BooleanSupplier;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A transport without threads of its own or a probe port. Confined to its event loop. */
@@ -30,22 +32,28 @@ import org.jspecify.annotations.Nullable;
 final class NettyTransport implements Transport {
   private final EventLoop loop;
   private final @Nullable SslContext tlsContext;
-  private final BooleanSupplier isCutOff;
+  private final @Nullable InetSocketAddress localAddress;
+  private final Predicate<String> isCutOff;
   private final Consumer<Frame> onFrame;
   private final Runnable onDisconnect;
   private final List<Frame> queuedFrames = new ArrayList<>();
   private @Nullable Channel channel;
+  private String remoteAddress = "";
+  private @Nullable Future<?> connectTimeout;
   private boolean connected;
   private boolean losesFrames;
 
+  /** The connections to the addresses that {@code isCutOff} accepts lose what they send. */
   NettyTransport(
       EventLoop loop,
       @Nullable SslContext tlsContext,
-      BooleanSupplier isCutOff,
+      @Nullable InetSocketAddress localAddress,
+      Predicate<String> isCutOff,
       Consumer<Frame> onFrame,
       Runnable onDisconnect) {
     this.loop = loop;
     this.tlsContext = tlsContext;
+    this.localAddress = localAddress;
     this.isCutOff = isCutOff;
     this.onFrame = onFrame;
     this.onDisconnect = onDisconnect;
@@ -53,6 +61,12 @@ final class NettyTransport implements Transport {
 
   @Override
   public void openConnection(String address, int connectTimeoutMillis) {
+    remoteAddress = address;
+    if (isCutOff.test(address)) {
+      losesFrames = true;
+      connectTimeout = loop.schedule(onDisconnect, connectTimeoutMillis, TimeUnit.MILLISECONDS);
+      return;
+    }
     InetSocketAddress resolved;
     try {
       resolved = Addresses.resolveAddress(address);
@@ -66,7 +80,7 @@ final class NettyTransport implements Transport {
             .channel(NioSocketChannel.class)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, connectTimeoutMillis)
             .handler(reader)
-            .connect(resolved);
+            .connect(resolved, localAddress);
     Channel opened = future.channel();
     channel = opened;
     reader.source = opened;
@@ -93,7 +107,7 @@ final class NettyTransport implements Transport {
 
   @Override
   public void sendFrame(Frame frame) {
-    if (isCutOff.getAsBoolean()) {
+    if (isCutOff.test(remoteAddress)) {
       // Later frames must not overtake a lost one.
       losesFrames = true;
     }
@@ -109,6 +123,9 @@ final class NettyTransport implements Transport {
 
   @Override
   public void closeConnection() {
+    if (connectTimeout != null) {
+      connectTimeout.cancel(false);
+    }
     Channel closed = channel;
     channel = null;
     connected = false;

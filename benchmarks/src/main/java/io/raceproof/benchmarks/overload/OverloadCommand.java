@@ -5,7 +5,6 @@ import io.raceproof.benchmarks.JavaProcesses;
 import io.raceproof.benchmarks.ingest.ClusterOptions;
 import io.raceproof.benchmarks.ingest.PlantedConflicts;
 import io.raceproof.benchmarks.ingest.RaceproofCluster;
-import io.raceproof.benchmarks.traffic.BatchCycle;
 import io.raceproof.benchmarks.traffic.Traffic;
 import io.raceproof.protocol.status.EventCounts;
 import io.raceproof.server.rpc.Polling;
@@ -123,11 +122,14 @@ public final class OverloadCommand implements Callable<Integer> {
     } else if (stepEpochSecond != null) {
       throw new IllegalArgumentException("--step-at requires --step-rate");
     }
-    List<BatchCycle> cycles =
-        Traffic.createCycles(benchOptions.getSeed(), emitterCount, getBaseRate());
+    List<SessionTraffic> traffic =
+        Traffic.createCycles(benchOptions.getSeed(), emitterCount, getBaseRate()).stream()
+            .map(SessionTraffic::repeatCycle)
+            .toList();
     try (JavaProcesses processes = clusterOptions.createNodeProcesses()) {
       RaceproofCluster cluster = clusterOptions.openCluster(processes);
-      try (SessionFleet fleet = new SessionFleet(cluster, cycles, getBaseRate())) {
+      try (SessionFleet fleet =
+          new SessionFleet(cluster, traffic, getBaseRate(), /* localAddress= */ null)) {
         if (!clusterOptions.hasController()) {
           benchOptions.printResult(sendLoad(fleet, () -> {}));
           return 0;

@@ -2,7 +2,7 @@ package io.raceproof.benchmarks.overload;
 
 import io.netty.channel.EventLoop;
 import io.raceproof.benchmarks.ingest.RaceproofCluster;
-import io.raceproof.benchmarks.traffic.BatchCycle;
+import io.raceproof.benchmarks.traffic.BatchSource;
 import io.raceproof.benchmarks.traffic.Traffic;
 import io.raceproof.emitter.EmitterSession;
 import io.raceproof.emitter.EmitterSettings;
@@ -14,7 +14,6 @@ import io.raceproof.protocol.batch.Gap;
 import io.raceproof.protocol.batch.Seal;
 import io.raceproof.protocol.clock.HybridClock;
 import io.raceproof.protocol.codec.ByteWriter;
-import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.wire.Frame;
 import java.util.HashMap;
@@ -37,7 +36,7 @@ final class SessionEmitter {
 
   private final SessionFleet fleet;
   private final EventLoop loop;
-  private final BatchCycle cycle;
+  private final SessionTraffic traffic;
   private final long emitterId;
   private final HybridClock clock = HybridClock.createSystemClock();
   private final EmitterSession session;
@@ -50,13 +49,17 @@ final class SessionEmitter {
   private long sampledOutCount;
   private long droppedCount;
 
-  SessionEmitter(SessionFleet fleet, RaceproofCluster cluster, EventLoop loop, BatchCycle cycle) {
+  SessionEmitter(
+      SessionFleet fleet,
+      RaceproofCluster cluster,
+      EventLoop loop,
+      SessionTraffic traffic,
+      int index) {
     this.fleet = fleet;
     this.loop = loop;
-    this.cycle = cycle;
-    Origin template = cycle.getOrigin();
-    // A second run against one cluster must not look like a retry of the first.
-    emitterId = Hashing.combineHashes(template.emitterId(), fleet.startMicros);
+    this.traffic = traffic;
+    Origin template = traffic.getSource().getOrigin();
+    emitterId = fleet.getEmitterId(index);
     EmitterSettings settings =
         cluster.createEmitterSettings(
             new Origin(
@@ -69,7 +72,8 @@ final class SessionEmitter {
             new NettyTransport(
                 loop,
                 cluster.findTlsContext(),
-                fleet::isCutOff,
+                fleet.localAddress,
+                address -> fleet.isCutOff(index, address),
                 this::handleFrame,
                 this::handleDisconnect));
     seal = new Seal(fleet.startMicros, List.of(), false);
@@ -87,7 +91,7 @@ final class SessionEmitter {
 
   private void scheduleInterval(long index) {
     scheduleTask(
-        fleet.startMicros + cycle.getDelayMicros(index) - clock.readLocalMicros(),
+        fleet.startMicros + traffic.getSource().getDelayMicros(index) - clock.readLocalMicros(),
         () -> {
           boolean last = fleet.isStopping();
           addInterval(index, last);
@@ -101,12 +105,16 @@ final class SessionEmitter {
 
   /** Adds one batch for each copy of the interval's traffic, or one gap record for all. */
   private void addInterval(long index, boolean last) {
-    long endMicros = fleet.startMicros + cycle.getDelayMicros(index);
+    long endMicros = fleet.startMicros + traffic.getSource().getDelayMicros(index);
     long startMicros = endMicros - Traffic.BATCH_MICROS;
     int copyCount = fleet.getCopyCount(index / Traffic.BATCHES_PER_CYCLE);
-    int eventCount = cycle.getEventCount(index);
-    long totalCount = (long) copyCount * eventCount;
-    Seal next = cycle.createSeal(index, fleet.startMicros, last);
+    SessionTraffic.Interval interval =
+        traffic.createInterval(
+            new BatchSource.Stamp(new BatchId(emitterId, index), fleet.startMicros, 0, last),
+            copyCount);
+    long totalCount = interval.parts().stream().mapToLong(SessionTraffic.Part::eventCount).sum();
+    Seal next = interval.seal();
+    fleet.recordSeal(next, endMicros);
     boolean sampledOut = session.getBuffer().isSampledOut(startMicros, endMicros);
     if (sampledOut || session.isOutboxFull()) {
       sampledOutCount += sampledOut ? totalCount : 0;
@@ -124,12 +132,9 @@ final class SessionEmitter {
     }
     for (int copyIndex = 0; copyIndex < copyCount; copyIndex++) {
       seal = copyIndex == copyCount - 1 ? next : seal;
-      BatchHeader header = createHeader(eventCount, endMicros, List.of());
-      session.addEncodedBatch(
-          header,
-          cycle
-              .createSections(index, fleet.startMicros, copyIndex)
-              .encodeBatch(header, SCRATCH.get()));
+      SessionTraffic.Part part = interval.parts().get(copyIndex);
+      BatchHeader header = createHeader(part.eventCount(), endMicros, List.of());
+      session.addEncodedBatch(header, part.sections().get().encodeBatch(header, SCRATCH.get()));
     }
   }
 

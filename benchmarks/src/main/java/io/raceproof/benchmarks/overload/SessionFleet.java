@@ -5,13 +5,18 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.raceproof.analysis.window.Windows;
 import io.raceproof.benchmarks.ingest.RaceproofCluster;
-import io.raceproof.benchmarks.traffic.BatchCycle;
+import io.raceproof.benchmarks.traffic.Traffic;
 import io.raceproof.collector.CollectorSettings;
 import io.raceproof.protocol.batch.BatchHeader;
+import io.raceproof.protocol.batch.Seal;
 import io.raceproof.protocol.clock.HybridClock;
+import io.raceproof.protocol.codec.Hashing;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -22,7 +27,7 @@ final class SessionFleet implements AutoCloseable {
   private static final long CONNECT_MICROS = 3_000_000;
   private static final long DEADLINE_MICROS = CollectorSettings.DEFAULT.getWindowDeadlineMicros();
   private static final long NORMAL_ACKNOWLEDGEMENT_MICROS = 2_000_000;
-  private static final int EMITTERS_PER_THREAD = 150;
+  private static final int EMITTERS_PER_THREAD = 100;
 
   /**
    * Counts of events since the start.
@@ -36,12 +41,22 @@ final class SessionFleet implements AutoCloseable {
     }
   }
 
+  /** The links between emitters and collectors that lose all frames. */
+  interface Partition {
+    Partition NONE = (emitterIndex, collectorAddress) -> false;
+
+    boolean isCutOff(int emitterIndex, String collectorAddress);
+  }
+
   private final HybridClock clock = HybridClock.createSystemClock();
   final long startMicros = Windows.getStart(clock.readLocalMicros() + CONNECT_MICROS);
   final AtomicInteger runningEmitterCount = new AtomicInteger();
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+  final @Nullable InetSocketAddress localAddress;
+  private final List<SessionTraffic> traffic;
   private final EventLoopGroup loops;
   private final long cycleEventCount;
+  private final Map<Long, Long> releaseMicrosBySecond = new ConcurrentHashMap<>();
   private final List<Integer> copyCounts = new ArrayList<>();
   private double copiesPerSecond = 1;
   private double copyRemainder;
@@ -55,16 +70,37 @@ final class SessionFleet implements AutoCloseable {
   private long lastAbnormalMicros;
   private long maxAcknowledgementMicros;
   private volatile boolean stopping;
-  private volatile boolean cutOff;
+  private volatile Partition partition = Partition.NONE;
 
-  /** {@code cycles} hold {@code cycleEventCount} events per second, which is the lowest rate. */
-  SessionFleet(RaceproofCluster cluster, List<BatchCycle> cycles, long cycleEventCount) {
+  /**
+   * {@code traffic} has {@code cycleEventCount} events per second, which is the lowest rate. The
+   * connections bind to {@code localAddress} unless it is null.
+   */
+  SessionFleet(
+      RaceproofCluster cluster,
+      List<SessionTraffic> traffic,
+      long cycleEventCount,
+      @Nullable InetSocketAddress localAddress) {
+    this.traffic = traffic;
+    this.localAddress = localAddress;
     this.cycleEventCount = cycleEventCount;
     loops =
         new MultiThreadIoEventLoopGroup(
-            1 + cycles.size() / EMITTERS_PER_THREAD, NioIoHandler.newFactory());
-    runningEmitterCount.set(cycles.size());
-    cycles.forEach(cycle -> new SessionEmitter(this, cluster, loops.next(), cycle).startSending());
+            1 + traffic.size() / EMITTERS_PER_THREAD, NioIoHandler.newFactory());
+    runningEmitterCount.set(traffic.size());
+    for (int index = 0; index < traffic.size(); index++) {
+      new SessionEmitter(this, cluster, loops.next(), traffic.get(index), index).startSending();
+    }
+  }
+
+  int getEmitterCount() {
+    return traffic.size();
+  }
+
+  long getEmitterId(int emitterIndex) {
+    // A second run against one cluster must not look like a retry of the first.
+    return Hashing.combineHashes(
+        traffic.get(emitterIndex).getSource().getOrigin().emitterId(), startMicros);
   }
 
   /** Applies from the next second that no emitter has started. */
@@ -103,13 +139,12 @@ final class SessionFleet implements AutoCloseable {
     return micros;
   }
 
-  /** While {@code value} is true, the emitters' connections lose what they send. */
-  void setCutOff(boolean value) {
-    cutOff = value;
+  void setPartition(Partition value) {
+    partition = value;
   }
 
-  boolean isCutOff() {
-    return cutOff;
+  boolean isCutOff(int emitterIndex, String collectorAddress) {
+    return partition.isCutOff(emitterIndex, collectorAddress);
   }
 
   long readMicros() {
@@ -143,6 +178,32 @@ final class SessionFleet implements AutoCloseable {
   synchronized void recordBatch(int eventCount) {
     batchedCount += eventCount;
     unacknowledgedBatchCount++;
+  }
+
+  /**
+   * Records that a batch of {@code createdMicros} still lacks the accesses in flight of {@code
+   * seal}.
+   */
+  void recordSeal(Seal seal, long createdMicros) {
+    long startMicros =
+        seal.inFlight().stream()
+            .mapToLong(Seal.InFlightAccess::startMicros)
+            .min()
+            .orElse(createdMicros);
+    for (long micros = Windows.getStart(startMicros);
+        Windows.getEnd(micros) < createdMicros;
+        micros += Windows.LENGTH_MICROS) {
+      releaseMicrosBySecond.merge(
+          micros / Windows.LENGTH_MICROS, createdMicros + Traffic.BATCH_MICROS, Math::max);
+    }
+  }
+
+  /**
+   * Returns the end of {@code second}, or the later time when its last access in flight was
+   * batched.
+   */
+  long getReleaseMicros(long second) {
+    return releaseMicrosBySecond.getOrDefault(second, (second + 1) * Windows.LENGTH_MICROS);
   }
 
   synchronized void recordGap(boolean sampledOut, long eventCount, long endMicros) {

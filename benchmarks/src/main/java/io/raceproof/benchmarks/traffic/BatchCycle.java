@@ -1,6 +1,5 @@
 package io.raceproof.benchmarks.traffic;
 
-import io.raceproof.protocol.batch.AccessSite;
 import io.raceproof.protocol.batch.Batch;
 import io.raceproof.protocol.batch.BatchHeader;
 import io.raceproof.protocol.batch.BatchSections;
@@ -18,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * One emitter's endless sequence of batches. Each reuses a template's compressed payload and
@@ -32,15 +30,11 @@ public final class BatchCycle implements BatchSource {
   private final long phaseMicros;
   private final long storeHash;
   private final List<Template> templates = new ArrayList<>();
-  private final List<AccessSite> extraSites;
-  private final int inFlightCount;
 
   BatchCycle(Origin origin, long phaseMicros, long sharedPatternId, List<Batch> batches) {
     this.origin = origin;
     this.phaseMicros = phaseMicros;
     this.storeHash = Hashing.hashText(origin.service());
-    this.extraSites = List.of();
-    this.inFlightCount = 0;
     for (Batch batch : batches) {
       BatchSections sections = batch.sections();
       Map<Long, Long> patternIds = new HashMap<>();
@@ -52,26 +46,6 @@ public final class BatchCycle implements BatchSource {
           .forEach(sharedKeyIndexes::set);
       templates.add(new Template(sections, batch.header().eventCount(), sharedKeyIndexes));
     }
-  }
-
-  private BatchCycle(BatchCycle source, List<AccessSite> extraSites, int inFlightCount) {
-    this.origin = source.origin;
-    this.phaseMicros = source.phaseMicros;
-    this.storeHash = source.storeHash;
-    this.templates.addAll(source.templates);
-    this.extraSites = extraSites;
-    this.inFlightCount = inFlightCount;
-  }
-
-  /**
-   * Returns a cycle whose absence causes defects as large as a live service's: each batch also
-   * names {@code patternIds}, and each seal lists {@code inFlightCount} accesses.
-   */
-  public BatchCycle withLargerDefects(List<Long> patternIds, int inFlightCount) {
-    return new BatchCycle(
-        this,
-        patternIds.stream().map(id -> new AccessSite(id, 0, id, 0, false, false)).toList(),
-        inFlightCount);
   }
 
   @Override
@@ -100,17 +74,8 @@ public final class BatchCycle implements BatchSource {
   }
 
   public Seal createSeal(long sequence, long startMicros, boolean last) {
-    long throughMicros = startMicros + getDelayMicros(sequence) - 2 * Hop.ACCESS_MICROS;
     return new Seal(
-        throughMicros,
-        IntStream.range(0, last ? 0 : inFlightCount)
-            .mapToObj(
-                index ->
-                    new Seal.InFlightAccess(
-                        Hashing.combineHashes(throughMicros, index),
-                        throughMicros - Hop.ACCESS_MICROS))
-            .toList(),
-        last);
+        startMicros + getDelayMicros(sequence) - 2 * Hop.ACCESS_MICROS, List.of(), last);
   }
 
   /** Each {@code copyIndex} gives other traces and keys at the same times. */
@@ -135,9 +100,7 @@ public final class BatchCycle implements BatchSource {
         traceIds,
         sections.messageIds(),
         keyHashes,
-        extraSites.isEmpty()
-            ? sections.sites()
-            : Stream.concat(sections.sites().stream(), extraSites.stream()).toList(),
+        sections.sites(),
         sections.accesses(),
         sections.payloadLength(),
         sections.payload());

@@ -22,13 +22,13 @@ public final class VirtualNetwork {
   private final Set<List<String>> activeRules = new HashSet<>();
 
   /** A network namespace, the router's link to it, and the process that holds it. */
-  record Host(String address, String link, long holderPid) {
-    List<Object> getCommandPrefix() {
+  public record Host(String address, String link, long holderPid) {
+    public List<Object> getCommandPrefix() {
       return List.of("nsenter", "--net", "--target", holderPid);
     }
   }
 
-  VirtualNetwork() throws IOException {
+  public VirtualNetwork() throws IOException {
     if (ProcessHandle.current().pid() != 1) {
       throw new IllegalArgumentException(
           "the test changes routes and mounts, so it must run in the namespaces that bin/fault-test creates");
@@ -42,14 +42,19 @@ public final class VirtualNetwork {
     return getSubnetPrefix(index) + "2";
   }
 
-  Host addHost(int index) throws IOException {
+  /** Returns the router's address on the link to a host. Clients may bind to it. */
+  public static String getGatewayAddress(int index) {
+    return getSubnetPrefix(index) + "1";
+  }
+
+  public Host addHost(int index) throws IOException {
     Process holder =
         Commands.buildProcess("unshare", "--net", "sh", "-c", "echo; exec sleep infinity").start();
     if (holder.getInputStream().read() != '\n') {
       throw new IOException("cannot create the network namespace of host " + index);
     }
     String link = "host" + index;
-    String gateway = getSubnetPrefix(index) + "1";
+    String gateway = getGatewayAddress(index);
     Host host = new Host(getHostAddress(index), link, holder.pid());
     List<Object> inside = new ArrayList<>(host.getCommandPrefix());
     inside.add("ip");
