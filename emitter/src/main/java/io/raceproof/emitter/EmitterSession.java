@@ -12,7 +12,8 @@ import java.util.SplittableRandom;
  * An emitter's protocol as a single-threaded state machine, which sockets or a simulation drive.
  *
  * <p>A connection starts with a clock probe and then a hello, so that no seal or start time is
- * stated on a clock that was never compared with the cluster's.
+ * stated on a clock that was never compared with the cluster's. A clock that falls behind later, as
+ * on a suspended host, seals nothing until the next connection has confirmed or refuted that.
  */
 public final class EmitterSession {
   /** The usual interval between two calls of {@link #runTick}. */
@@ -27,6 +28,10 @@ public final class EmitterSession {
   private static final long MAX_RETRY_MICROS = 10_000_000;
   private static final long OVERLOAD_HOLD_MICROS = 10_000_000;
   private static final int CONNECT_TIMEOUT_MILLIS = 500;
+
+  /** Probes correct a smaller error, and it counts as uncertainty meanwhile. */
+  private static final long MAX_CLOCK_LAG_MICROS = 250_000;
+
   private static final int OVERLOAD_TIMEOUT_FACTOR = 3;
   private static final int TIMEOUTS_PER_INCREASE = 3;
 
@@ -54,13 +59,23 @@ public final class EmitterSession {
   private final CollectorRotation collectors;
   private State state = State.DISCONNECTED;
   private boolean clockSynchronized;
+
+  /** Whether a collector's time has shown a lag of the clock, which no other has checked yet. */
+  private boolean clockSuspected;
+
+  /** The time at which the latest collector's time arrived that showed no lag. */
+  private long clockVerifiedMicros;
+
   private boolean encodesBatches = true;
   private boolean closing;
   private boolean lastSealIssued;
   private int failureCount;
   private int timeoutCount;
   private long lastTickMicros;
+
+  /** No event precedes it. It is known from the first probe on. */
   private long startMicros;
+
   private long stateDeadlineMicros;
   private long nextBatchMicros;
   private long nextProbeMicros;
@@ -88,7 +103,6 @@ public final class EmitterSession {
     batcher = new Batcher(settings.origin().emitterId(), buffer, outbox);
     random = new SplittableRandom(settings.origin().emitterId());
     collectors = new CollectorRotation(settings.collectorAddresses(), random.nextLong());
-    startMicros = clock.readMicros();
   }
 
   /**
@@ -135,7 +149,7 @@ public final class EmitterSession {
 
   /** Restores a consistent state after another method threw. Call it again if it throws too. */
   void recoverFromFailure() {
-    batcher.discardBatch(startMicros);
+    batcher.discardBatch(clockSynchronized ? startMicros : findStartMicros());
     handleDisconnect();
   }
 
@@ -188,6 +202,9 @@ public final class EmitterSession {
       timeoutCount = 0;
       collectors.endRound();
       outbox.acknowledgeBatch(ack.sequence(), receivedLocalMicros);
+      if (ack.collectorMicros() != 0) {
+        verifyClock(ack.collectorMicros(), receivedLocalMicros);
+      }
     } else if (frame instanceof Frame.ClockReply reply) {
       applyClockReply(reply, receivedLocalMicros);
     } else if (frame instanceof Frame.Welcome welcome) {
@@ -312,21 +329,23 @@ public final class EmitterSession {
 
   private void applyClockReply(Frame.ClockReply reply, long receivedLocalMicros) {
     clock.setCollectorSpread(reply.spreadMicros());
-    long correction =
-        clock.applyProbe(reply.sentLocalMicros(), reply.collectorMicros(), receivedLocalMicros);
-    if (!clockSynchronized && Math.abs(correction) > HybridClock.MAX_DRAG_MICROS) {
-      // The events so far would fall into the wrong windows.
-      buffer.discardEvents(Gap.Cause.CLOCK_CORRECTED);
-      buffer.getGaps().shiftTimes(correction);
-      startMicros += correction;
-      buffer.recordGap(Gap.Cause.CLOCK_CORRECTED, startMicros, clock.readMicros());
-    }
-    if (clockSynchronized && Math.abs(correction) == HybridClock.MAX_DRAG_MICROS) {
+    if (!clockSynchronized) {
+      applyFirstProbe(reply, receivedLocalMicros);
+    } else if (clockSuspected && isClockBehind(reply.collectorMicros(), receivedLocalMicros)) {
+      clock.resetProbes();
+      applyProbe(reply, receivedLocalMicros);
+      // The events since then carry earlier times than those at which they occurred.
+      buffer.recordGap(Gap.Cause.CLOCK_CORRECTED, clockVerifiedMicros, clock.readMicros());
+      probeSoon(receivedLocalMicros);
+    } else if (!verifyClock(reply.collectorMicros(), receivedLocalMicros)) {
+      return;
+    } else if (Math.abs(applyProbe(reply, receivedLocalMicros)) == HybridClock.MAX_DRAG_MICROS) {
       // The correction was capped, so more are needed.
-      probeIntervalMicros = TICK_MICROS;
-      nextProbeMicros = receivedLocalMicros + TICK_MICROS;
+      probeSoon(receivedLocalMicros);
     }
     clockSynchronized = true;
+    clockSuspected = false;
+    clockVerifiedMicros = clock.readMicros();
     if (state == State.PROBING) {
       state = State.GREETING;
       transport.sendFrame(
@@ -340,8 +359,55 @@ public final class EmitterSession {
     }
   }
 
+  private void applyFirstProbe(Frame.ClockReply reply, long receivedLocalMicros) {
+    long earliestMicros = clock.getEarliestMicros();
+    long correction = applyProbe(reply, receivedLocalMicros);
+    if (Math.abs(correction) <= HybridClock.MAX_DRAG_MICROS) {
+      startMicros = findStartMicros();
+    } else if (earliestMicros == Long.MAX_VALUE) {
+      startMicros = clock.readMicros();
+    } else {
+      // The events so far would fall into the wrong windows.
+      buffer.discardEvents(Gap.Cause.CLOCK_CORRECTED);
+      buffer.getGaps().shiftTimes(correction);
+      startMicros = earliestMicros + correction;
+      buffer.recordGap(Gap.Cause.CLOCK_CORRECTED, startMicros, clock.readMicros());
+    }
+  }
+
+  /** Every event has a time of the clock, so a process has none before its first reading. */
+  private long findStartMicros() {
+    return Math.min(clock.readMicros(), clock.getEarliestMicros());
+  }
+
+  private long applyProbe(Frame.ClockReply reply, long receivedLocalMicros) {
+    return clock.applyProbe(reply.sentLocalMicros(), reply.collectorMicros(), receivedLocalMicros);
+  }
+
+  private void probeSoon(long nowMicros) {
+    probeIntervalMicros = TICK_MICROS;
+    nextProbeMicros = nowMicros + TICK_MICROS;
+  }
+
+  /**
+   * Returns false if the clock is behind. Another collector is then asked, as this may be wrong.
+   */
+  private boolean verifyClock(long collectorMicros, long receivedLocalMicros) {
+    if (isClockBehind(collectorMicros, receivedLocalMicros)) {
+      clockSuspected = true;
+      handleDisconnect();
+      return false;
+    }
+    clockVerifiedMicros = clock.readMicros();
+    return true;
+  }
+
+  private boolean isClockBehind(long collectorMicros, long receivedLocalMicros) {
+    return clock.measureLagMicros(collectorMicros, receivedLocalMicros) > MAX_CLOCK_LAG_MICROS;
+  }
+
   private void sealIfDue(long now) {
-    if (!clockSynchronized || lastSealIssued || !encodesBatches) {
+    if (!clockSynchronized || clockSuspected || lastSealIssued || !encodesBatches) {
       return;
     }
     boolean due = now >= nextBatchMicros || buffer.getQueuedBytes() > settings.bufferBytes() / 12;

@@ -2,6 +2,7 @@ package io.raceproof.emitter;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
+import static org.assertj.core.api.Assertions.within;
 
 import io.raceproof.protocol.batch.AccessRecord;
 import io.raceproof.protocol.batch.Batch;
@@ -48,7 +49,9 @@ class EmitterSessionTest {
   private final Deque<Frame> replies = new ArrayDeque<>();
   private long nowMicros = 1_800_000_000_000_000L;
   private final List<Frame.CreditRequest> creditRequests = new ArrayList<>();
+  private final List<Frame.Hello> hellos = new ArrayList<>();
   private long collectorOffsetMicros;
+  private String addressWithWrongTime = "";
   private Behavior behavior = Behavior.ACKNOWLEDGE;
   private final HybridClock clock = new HybridClock(() -> nowMicros);
   private EmitterSession session = createSession(BUFFER_BYTES);
@@ -728,6 +731,54 @@ class EmitterSessionTest {
   }
 
   @Test
+  void wrongClockBeforeAnyEventLeavesNoGap() {
+    collectorOffsetMicros = -300_000;
+    nowMicros += 5_000_000;
+    advanceMillis(500);
+
+    assertThat(listGaps()).isEmpty();
+  }
+
+  @Test
+  void lifeStartsWithTheFirstEventAndNotWithTheProcess() {
+    nowMicros += 40_000_000;
+    long eventMicros = nowMicros;
+    emitWrite("stock:1", 10);
+    nowMicros += 2_000_000;
+    advanceMillis(500);
+
+    assertThat(hellos).extracting(Frame.Hello::startMicros).containsExactly(eventMicros);
+  }
+
+  @Test
+  void timeOfASuspendedHostIsAGapAndItsClockIsRightAfterwards() {
+    advanceMillis(30_000);
+    long suspendedMicros = nowMicros;
+    collectorOffsetMicros = 5_000_000;
+    emitWrite("stock:1", 10);
+    advanceMillis(700);
+
+    assertThat(clock.readMicros()).isCloseTo(nowMicros + collectorOffsetMicros, within(10L));
+    assertThat(clock.getUncertaintyMicros()).isLessThan(1000);
+    assertThat(listGaps())
+        .singleElement()
+        .matches(gap -> gap.cause() == Gap.Cause.CLOCK_CORRECTED && gap.allPatterns())
+        .matches(gap -> gap.startMicros() <= suspendedMicros + 10)
+        .matches(gap -> gap.endMicros() >= suspendedMicros + collectorOffsetMicros);
+  }
+
+  @Test
+  void wrongTimeOfOneCollectorMovesNoClock() {
+    advanceMillis(1000);
+    addressWithWrongTime = connectedAddresses.get(0);
+    advanceMillis(2000);
+
+    assertThat(connectedAddresses).containsExactlyInAnyOrder("a:1", "b:1");
+    assertThat(getLastSeal().throughMicros()).isBetween(nowMicros - 300_000, nowMicros + 10);
+    assertThat(listGaps()).isEmpty();
+  }
+
+  @Test
   void shutdownSendsTheLastSeal() {
     emitWrite("stock:1", 10);
     emitWrite("stock:1", EventBuffer.MAX_EVENT_BYTES);
@@ -858,21 +909,27 @@ class EmitterSessionTest {
         return;
       }
       if (frame instanceof Frame.ClockProbe probe) {
-        replies.add(
-            new Frame.ClockReply(probe.sentLocalMicros(), nowMicros + collectorOffsetMicros, 0));
+        replies.add(new Frame.ClockReply(probe.sentLocalMicros(), readCollectorMicros(), 0));
       } else if (frame instanceof Frame.BatchData data) {
         Batch batch = Batch.decode(data.batch());
         if (behavior == Behavior.REFUSE) {
           replies.add(new Frame.Refused(batch.header().id().sequence(), 1000, "overloaded"));
         } else {
           storedBatches.add(batch);
-          replies.add(new Frame.Ack(batch.header().id().sequence()));
+          replies.add(new Frame.Ack(batch.header().id().sequence(), readCollectorMicros()));
         }
       } else if (frame instanceof Frame.CreditRequest request) {
         creditRequests.add(request);
       } else {
+        hellos.add((Frame.Hello) frame);
         replies.add(new Frame.Welcome(List.of()));
       }
+    }
+
+    private long readCollectorMicros() {
+      boolean wrong =
+          addressWithWrongTime.equals(connectedAddresses.get(connectedAddresses.size() - 1));
+      return nowMicros + collectorOffsetMicros + (wrong ? 3_600_000_000L : 0);
     }
 
     @Override

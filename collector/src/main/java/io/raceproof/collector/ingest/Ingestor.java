@@ -231,7 +231,7 @@ public final class Ingestor {
           connection.storingBatchCount--;
           if (durable) {
             acknowledgedEventCount += header.eventCount();
-            connection.link.sendFrame(new Frame.Ack(sequence));
+            connection.link.sendFrame(new Frame.Ack(sequence, scheduler.getWallMicros()));
             logAcknowledgement(header, arrivalMicros);
             flow.recordStoredBatch(batch);
             closeIfDue(connection);

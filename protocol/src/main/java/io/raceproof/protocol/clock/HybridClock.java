@@ -26,6 +26,7 @@ public final class HybridClock {
 
   private final LongSupplier localMicros;
   private final AtomicLong latestMicros = new AtomicLong();
+  private final AtomicLong earliestMicros = new AtomicLong(Long.MAX_VALUE);
   private volatile long offsetMicros;
   private volatile int uncertaintyMicros = UNSYNCHRONIZED_UNCERTAINTY_MICROS;
   private volatile long collectorSpreadMicros;
@@ -62,8 +63,31 @@ public final class HybridClock {
   }
 
   public long readMicros() {
-    return latestMicros.accumulateAndGet(
-        readLocalMicros() + offsetMicros, (latest, now) -> Math.max(latest + 1, now));
+    long micros =
+        latestMicros.accumulateAndGet(
+            readLocalMicros() + offsetMicros, (latest, now) -> Math.max(latest + 1, now));
+    if (micros < earliestMicros.get()) {
+      earliestMicros.accumulateAndGet(micros, Math::min);
+    }
+    return micros;
+  }
+
+  /** Returns the earliest result of {@link #readMicros}, or {@link Long#MAX_VALUE}. */
+  public long getEarliestMicros() {
+    return earliestMicros.get();
+  }
+
+  /**
+   * Returns by how much this clock was certainly behind every collector, when one's {@code
+   * collectorMicros} arrived at {@code receivedLocalMicros}. It may be negative.
+   */
+  public long measureLagMicros(long collectorMicros, long receivedLocalMicros) {
+    return collectorMicros - collectorSpreadMicros - receivedLocalMicros - offsetMicros;
+  }
+
+  /** Makes the next probe correct the whole error, as the first one does. */
+  public synchronized void resetProbes() {
+    lastProbeMicros = 0;
   }
 
   public void observePeer(long peerMicros) {

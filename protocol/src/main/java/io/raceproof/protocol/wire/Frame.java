@@ -48,8 +48,16 @@ public sealed interface Frame {
 
   record BatchData(Bytes batch) implements Frame {}
 
-  /** The batch with this sequence number has all its fsynced copies. */
-  record Ack(long sequence) implements Frame {}
+  /**
+   * The batch with this sequence number has all its fsynced copies.
+   *
+   * @param collectorMicros the cluster time; 0 if it is unknown, as from an earlier release
+   */
+  record Ack(long sequence, long collectorMicros) implements Frame {
+    public Ack(long sequence) {
+      this(sequence, 0);
+    }
+  }
 
   /**
    * The batch was not stored. The emitter keeps it and sends nothing for {@code retryAfterMillis}.

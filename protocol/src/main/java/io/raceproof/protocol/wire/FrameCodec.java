@@ -68,7 +68,8 @@ public final class FrameCodec {
       case CLOCK_REPLY ->
           new Frame.ClockReply(reader.readLong(), reader.readLong(), reader.readVarLong());
       case BATCH_DATA -> new Frame.BatchData(reader.readBytes());
-      case ACK -> new Frame.Ack(reader.readVarLong());
+      case ACK ->
+          new Frame.Ack(reader.readVarLong(), reader.remaining() == 0 ? 0 : reader.readVarLong());
       case REFUSED ->
           new Frame.Refused(reader.readVarLong(), reader.readVarInt(), reader.readString());
       case SAMPLING -> readSampling(reader);
@@ -155,6 +156,8 @@ public final class FrameCodec {
     } else if (frame instanceof Frame.Ack ack) {
       writer.writeByte(ACK);
       writer.writeVarLong(ack.sequence());
+      // Earlier releases ignore the rest.
+      writer.writeVarLong(ack.collectorMicros());
     } else if (frame instanceof Frame.Refused refused) {
       writer.writeByte(REFUSED);
       writer.writeVarLong(refused.sequence());

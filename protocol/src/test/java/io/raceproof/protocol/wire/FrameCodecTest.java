@@ -23,6 +23,7 @@ class FrameCodecTest {
         new Frame.ClockReply(7, 9, 11),
         new Frame.BatchData(Bytes.ofUtf8("batch")),
         new Frame.Ack(300),
+        new Frame.Ack(300, 1_800_000_000_000_000L),
         new Frame.Refused(300, 250, "disk full"),
         new Frame.Hello(new Origin(-1, "stock", "stock-1", "digest"), 5, 4000, "", "::2", true),
         new Frame.Sampling(100, 900, 400, 500),
