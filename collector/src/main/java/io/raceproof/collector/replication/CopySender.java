@@ -29,11 +29,14 @@ final class CopySender {
   private static final long DELAY_TOLERANCE_MICROS = 200_000;
   private static final long SUSPICION_MICROS = 3_000_000;
 
+  private static final int MIN_BYPASS_FACTOR = 3;
+
   private static final class Copy {
     final PeerMessage.CopyRequest request;
     final Consumer<Member> onStored;
     long peerIncarnation;
     long timeoutMicros = FIRST_TIMEOUT_MICROS;
+    long sentMicros;
     long retryAtMicros;
     boolean refused;
 
@@ -155,11 +158,27 @@ final class CopySender {
                     peers.getWriteDelayMicros(member) < minDelayMicros + DELAY_TOLERANCE_MICROS),
             member -> guessedPeerIds.contains(member.id()));
     target = choices.isEmpty() ? null : choices.get(Math.floorMod(rotation++, choices.size()));
-    overdue.forEach(this::transmitCopy);
+    overdue.stream().filter(this::gainsFromResend).forEach(this::transmitCopy);
   }
 
   boolean hasTarget() {
     return target != null;
+  }
+
+  /** Returns the round trip to the peer that gets the next copy, or 0. */
+  long getTargetDelayMicros() {
+    return target == null ? 0 : peers.getMonitor().getDelayMicros(target.incarnation());
+  }
+
+  /**
+   * A copy whose peer has echoed no later message still waits in that connection. Another request
+   * would only lengthen the queues, unless it takes a much shorter one.
+   */
+  private boolean gainsFromResend(Copy copy) {
+    long delayMicros = peers.getMonitor().getDelayMicros(copy.peerIncarnation);
+    return copy.refused
+        || delayMicros < scheduler.getMonotonicMicros() - copy.sentMicros
+        || delayMicros > MIN_BYPASS_FACTOR * getTargetDelayMicros();
   }
 
   private void transmitCopy(Copy copy) {
@@ -178,6 +197,7 @@ final class CopySender {
       copy.peerIncarnation = peer.incarnation();
       addPendingBytes(copy, 1);
       copy.refused = false;
+      copy.sentMicros = scheduler.getMonotonicMicros();
       copy.retryAtMicros = scheduler.getMonotonicMicros() + copy.timeoutMicros;
       copy.timeoutMicros = Math.min(MAX_TIMEOUT_MICROS, 2 * copy.timeoutMicros);
       zones.recordRequest(peer);

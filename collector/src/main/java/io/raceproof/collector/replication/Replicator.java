@@ -33,7 +33,11 @@ import org.jspecify.annotations.Nullable;
  * collector's thread.
  */
 public final class Replicator {
-  private static final int REPAIR_BYTES = 4 << 20;
+  private static final int MAX_REPAIR_WINDOW_BYTES = 4 << 20;
+  private static final int MIN_REPAIR_WINDOW_BYTES = 16 << 10;
+
+  /** A longer round trip shows a queue, in which new batches would wait behind the repair. */
+  private static final long MAX_REPAIR_DELAY_MICROS = 500_000;
 
   /** One tick's copies go to one peer, and new batches wait behind them. */
   private static final int REPAIR_BYTES_PER_TICK = 1 << 20;
@@ -74,6 +78,10 @@ public final class Replicator {
   private final Map<CopyKey, List<Requester>> requestersByCopy = new HashMap<>();
 
   private long repairBytesInFlight;
+
+  /** Grows with each confirmed copy, and halves at each tick at which the link has a queue. */
+  private long repairWindowBytes = MIN_REPAIR_WINDOW_BYTES;
+
   private boolean firstEpoch = true;
 
   private record Requester(Member primary, long copyId) {}
@@ -165,7 +173,7 @@ public final class Replicator {
         || log.getPendingBytes() > 2 * settings.getQueueBytes()
         || (log.measureWaitMicros() > MAX_COPY_WAIT_MICROS
             && log.getPendingBytes() > StorageQueue.NEGLIGIBLE_BYTES)
-        || peers.isSelfDraining()) {
+        || (peers.isSelfDraining() && !standbys.isSelfStandby())) {
       refuse.run();
       return;
     }
@@ -262,9 +270,12 @@ public final class Replicator {
             || peers
                 .streamProgress()
                 .anyMatch(progress -> progress.replayedMicros() != Long.MAX_VALUE);
+    if (unrepaired.isEmpty() || sender.getTargetDelayMicros() > MAX_REPAIR_DELAY_MICROS) {
+      repairWindowBytes = Math.max(MIN_REPAIR_WINDOW_BYTES, repairWindowBytes / 2);
+    }
     long limitBytes =
         Math.min(
-            REPAIR_BYTES,
+            repairWindowBytes,
             repairBytesInFlight + (busy ? BUSY_REPAIR_BYTES_PER_TICK : REPAIR_BYTES_PER_TICK));
     int limitCount = busy ? BUSY_REPAIR_COUNT_PER_TICK : REPAIR_COUNT_PER_TICK;
     while (entries.size() < limitCount
@@ -293,6 +304,18 @@ public final class Replicator {
   /** Whether a new batch could get all its copies. */
   public boolean canStoreCopies() {
     return settings.copyCount() == 1 || sender.hasTarget();
+  }
+
+  /** Answers a collector that has no active peer for its second copies. */
+  public void offerStandby(Member requester) {
+    standbys.offerStandby(requester);
+  }
+
+  /**
+   * Whether another collector depends on this one for its second copies, even if this one drains.
+   */
+  public boolean isSelfStandby() {
+    return standbys.isSelfStandby();
   }
 
   public void addStandby(Member member) {
@@ -365,6 +388,8 @@ public final class Replicator {
         batch.bytes(),
         entry.getReceivedMicros(),
         partner -> {
+          repairWindowBytes =
+              Math.min(MAX_REPAIR_WINDOW_BYTES, repairWindowBytes + entry.getLength());
           finishRepair(entry);
           assignPartner(entry, partner);
         });

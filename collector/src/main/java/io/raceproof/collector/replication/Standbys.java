@@ -8,8 +8,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Processes outside the map that store second copies while no member can. A restarted collector
- * cannot join the map while the controllers have no majority. Confined to the collector's thread.
+ * Processes without partitions that store second copies while no active member can: a draining
+ * collector, or a restarted one, which cannot join the map while the controllers have no majority.
+ * Confined to the collector's thread.
  */
 final class Standbys {
   private static final long TIMEOUT_MICROS = 2_000_000;
@@ -17,6 +18,7 @@ final class Standbys {
   private final Peers peers;
   private final Map<String, Member> knownMembersById = new LinkedHashMap<>();
   private final Map<Member, Long> expiryMicrosByMember = new LinkedHashMap<>();
+  private long offeredUntilMicros;
 
   Standbys(Peers peers) {
     this.peers = peers;
@@ -47,9 +49,18 @@ final class Standbys {
     return expiryMicrosByMember.values().removeIf(expiryMicros -> expiryMicros < now);
   }
 
+  void offerStandby(Member requester) {
+    // By then the requester has let this standby expire, and repairs its copies.
+    offeredUntilMicros = peers.getClock().getMonotonicMicros() + 2 * TIMEOUT_MICROS;
+    peers.sendMessage(requester, new PeerMessage.StandbyOffer());
+  }
+
+  boolean isSelfStandby() {
+    return peers.getClock().getMonotonicMicros() < offeredUntilMicros;
+  }
+
   void addStandby(Member member) {
-    if (peers.isInOtherDomain(member)
-        && peers.getMap().findCollector(member.incarnation()).isEmpty()) {
+    if (peers.isInOtherDomain(member) && !peers.isActive(member.incarnation())) {
       expiryMicrosByMember.put(member, peers.getClock().getMonotonicMicros() + TIMEOUT_MICROS);
     }
   }
