@@ -1,7 +1,7 @@
 package io.raceproof.collector.ingest;
 
 /** A ratio of two sums whose terms decay exponentially with their age. Not thread-safe. */
-final class DecayingRatio {
+public final class DecayingRatio {
   /** Far above the range in which a quotient of doubles loses precision. */
   private static final double MIN_DENOMINATOR = 1e-100;
 
@@ -9,17 +9,17 @@ final class DecayingRatio {
   private double numerator;
   private double denominator;
 
-  DecayingRatio(long timeConstantMicros) {
+  public DecayingRatio(long timeConstantMicros) {
     this.timeConstantMicros = timeConstantMicros;
   }
 
-  void addTerms(double numeratorTerm, long denominatorTerm) {
+  public void addTerms(double numeratorTerm, long denominatorTerm) {
     numerator += numeratorTerm;
     denominator += (double) denominatorTerm;
   }
 
   /** Lowers the weight of the terms so far, which leaves the ratio unchanged. */
-  void decayTerms(long elapsedMicros) {
+  public void decayTerms(long elapsedMicros) {
     double factor = Math.exp(-elapsedMicros / timeConstantMicros);
     if (denominator * factor > MIN_DENOMINATOR) {
       numerator *= factor;
@@ -33,7 +33,7 @@ final class DecayingRatio {
   }
 
   /** Returns 0 before the first term. */
-  double getRatio() {
+  public double getRatio() {
     return denominator == 0 ? 0 : numerator / denominator;
   }
 }

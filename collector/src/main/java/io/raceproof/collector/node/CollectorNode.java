@@ -15,6 +15,7 @@ import io.raceproof.collector.log.LogScrubber;
 import io.raceproof.collector.lookup.LookupClient;
 import io.raceproof.collector.lookup.LookupServer;
 import io.raceproof.collector.peer.ClusterClock;
+import io.raceproof.collector.peer.CpuComparison;
 import io.raceproof.collector.peer.PeerMessage;
 import io.raceproof.collector.peer.PeerNetwork;
 import io.raceproof.collector.peer.Peers;
@@ -109,7 +110,8 @@ public final class CollectorNode {
 
     router = new RelayRouter(self, network, scheduler, this::dispatchMessage);
     peers = new Peers(self, router, scheduler);
-    probation = new Probation(peers);
+    probation =
+        new Probation(peers, new CpuComparison(scheduler, platform.createWorker("cpu-test")));
     log = new BatchLog(platform, settings.maxLogBytes(), settings.getRetentionMicros());
     shuffler = new Shuffler(platform, settings, log, peers);
     replicator = new Replicator(platform, settings, log, peers, shuffler);
@@ -252,7 +254,7 @@ public final class CollectorNode {
     } else if (message instanceof PeerMessage.CopiesLost loss) {
       replicator.handleLoss(loss);
     } else if (message instanceof PeerMessage.StandbyRequest) {
-      peers.sendMessage(sender, new PeerMessage.StandbyOffer());
+      replicator.offerStandby(sender);
     } else if (message instanceof PeerMessage.StandbyOffer) {
       replicator.addStandby(sender);
     } else if (message instanceof PeerMessage.LoadProbe probe) {
@@ -316,6 +318,7 @@ public final class CollectorNode {
     scheduler.correctOffset(peers.isSelfMember() ? peers.getMap().collectors().size() : 0);
     peers.getMonitor().judgePeers();
     probation.sendProbes(log.getWrittenBytes());
+    probation.checkAnalysis(shards.isBehind(), shards.getCpuShare());
     if (!mustLeaveMap()) {
       controller.sendHeartbeatIfDue();
     }
@@ -461,7 +464,8 @@ public final class CollectorNode {
         probation.getPassedMillis(),
         candidates.getOfferBacklog(),
         shards.isRebuilding(),
-        flow.isSaturated());
+        flow.isSaturated(),
+        probation.isStarved());
   }
 
   private CollectorStatus getStatus() {
@@ -515,6 +519,7 @@ public final class CollectorNode {
         && shuffler.getPendingEventCount() == 0
         && !peers.isReplaying()
         && !replicator.isRepairing()
+        && !replicator.isSelfStandby()
         && peers.isEveryCollector(progress -> !progress.repairing())
         && peers.getMap().collectors().stream().allMatch(peers::isResponsive)
         && examplesDrained.getAsBoolean();

@@ -75,7 +75,9 @@ public final class PeerCodec {
       writer.writeLong(reply.sentMicros());
       writer.writeVarLong(reply.maxDelayMicros());
       writer.writeVarLong(reply.writtenBytesPerTick());
-      rest = reply.payload();
+      writer.writeBytes(reply.payload());
+      writer.writeVarLong(reply.cpuSharePermille());
+      return Bytes.EMPTY;
     } else if (message instanceof PeerMessage.Relayed relayed) {
       writer.writeLong(relayed.sourceIncarnation());
       writer.writeLong(relayed.targetIncarnation());
@@ -126,7 +128,11 @@ public final class PeerCodec {
     }
     if (type == PeerMessage.LoadProbeReply.class) {
       return new PeerMessage.LoadProbeReply(
-          reader.readLong(), reader.readVarLong(), reader.readVarLong(), reader.readBytes());
+          reader.readLong(),
+          reader.readVarLong(),
+          reader.readVarLong(),
+          reader.readBytes(),
+          reader.remaining() == 0 ? 0 : reader.readVarInt());
     }
     if (type == PeerMessage.ShuffleRequest.class) {
       long epoch = reader.readVarLong();

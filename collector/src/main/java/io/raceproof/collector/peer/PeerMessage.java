@@ -47,9 +47,18 @@ public sealed interface PeerMessage {
   /** Test traffic of an ejected collector. {@code sentMicros} is on its monotonic clock. */
   record LoadProbe(long sentMicros, Bytes payload) implements PeerMessage {}
 
-  /** Echoes a {@link LoadProbe}, with the round trip and the traffic that a member must sustain. */
+  /**
+   * Echoes a {@link LoadProbe}, with the round trip and the traffic that a member must sustain.
+   *
+   * @param cpuSharePermille how much of a CPU a busy thread of the sender gets; 0 if it is unknown,
+   *     as from an earlier release
+   */
   record LoadProbeReply(
-      long sentMicros, long maxDelayMicros, long writtenBytesPerTick, Bytes payload)
+      long sentMicros,
+      long maxDelayMicros,
+      long writtenBytesPerTick,
+      Bytes payload,
+      int cpuSharePermille)
       implements PeerMessage {}
 
   /** Announces that the sender has stored an example of the sites with these ids. */

@@ -187,6 +187,12 @@ public final class Peers {
     return report != null && report.monotonicMicros > clock.getMonotonicMicros() - SILENCE_MICROS;
   }
 
+  /** Returns the time before which {@code member} sends only replayed batches, or 0 if unknown. */
+  public long getProcessedMicros(Member member) {
+    Report report = reports.get(member.incarnation());
+    return report == null ? 0 : report.progress.processedMicros();
+  }
+
   /** Returns how long an append to the log of {@code member} takes, or 0 if unknown. */
   public long getWriteDelayMicros(Member member) {
     Report report = reports.get(member.incarnation());

@@ -10,4 +10,12 @@ public interface Worker {
    * thread.
    */
   <T> void submitTask(Callable<T> task, Consumer<T> onSuccess, Consumer<Exception> onFailure);
+
+  /**
+   * Returns the share of the time in its recent tasks for which the worker's thread had a CPU, or 0
+   * if that is unknown. Thread-safe.
+   */
+  default double getCpuShare() {
+    return 0;
+  }
 }

@@ -50,6 +50,12 @@ public final class ShardHost {
   /** A rebuild that is further behind its replay holds the replay's rounds. */
   private static final long MAX_BACKFILL_BACKLOG_MICROS = 5_000_000;
 
+  /** Below this share, the live thread competes with the backfill for a CPU. */
+  private static final double MIN_UNCONTENDED_CPU_SHARE = 0.8;
+
+  /** While the backfill yields, it takes one slice in this time. */
+  private static final long YIELDING_INTERVAL_MICROS = 500_000;
+
   private record RoundId(long senderIncarnation, long epoch, long roundId) {}
 
   /** {@code receivedMicros} is the receive time of its first batch with accesses. */
@@ -75,6 +81,9 @@ public final class ShardHost {
 
   /** While the shards move between the threads, no other task may reach them. */
   private boolean movingShards;
+
+  /** Since the live thread's last slice. While it is behind, it gets one such round for each. */
+  private boolean replayRoundAdded;
 
   private long assignedEpoch;
   private long recentMicros;
@@ -119,9 +128,7 @@ public final class ShardHost {
   public void handleRequest(Member sender, PeerMessage.ShuffleRequest request) {
     RoundId id = new RoundId(sender.incarnation(), request.epoch(), request.roundId());
     if (queuedRoundIds.add(id)) {
-      heldRounds.add(
-          new Round(
-              id, sender, request, isRebuilding() ? readReceivedMicros(request) : Long.MAX_VALUE));
+      heldRounds.add(new Round(id, sender, request, readReceivedMicros(request)));
       releaser.requestRun();
     }
   }
@@ -141,15 +148,26 @@ public final class ShardHost {
 
   /**
    * Returns the time that the live thread has reached if it is behind the watermark, or else {@link
-   * Long#MAX_VALUE}.
+   * Long#MAX_VALUE}. A provisional shard does not count: it starts with a backlog, and only finds
+   * witnesses earlier, which is worth no sampling.
    */
   public long getUnfinishedMicros() {
-    return live.getState().unfinishedMicros();
+    return live.getState().exactUnfinishedMicros();
   }
 
   /** Whether some partitions have not caught up since this collector acquired them. */
   public boolean isRebuilding() {
     return !rebuildingEpochs.isEmpty();
+  }
+
+  /** Whether new accesses wait for the live thread. */
+  public boolean isBehind() {
+    return live.isBehind();
+  }
+
+  /** Returns the {@link Worker#getCpuShare share} of the live thread. */
+  public double getCpuShare() {
+    return live.getCpuShare();
   }
 
   /** Returns the total of {@link ResourceShard#takePairedAccessCount}. Thread-safe. */
@@ -223,7 +241,7 @@ public final class ShardHost {
   }
 
   private void advanceThread(ShardThread thread, UnrecordedWriterReporter unrecordedWriters) {
-    if (movingShards || (thread.equals(backfill) && !isRebuilding())) {
+    if (movingShards || (thread.equals(backfill) && (!isRebuilding() || mustBackfillYield()))) {
       return;
     }
     thread.advanceShards(
@@ -234,11 +252,19 @@ public final class ShardHost {
           if (thread.equals(backfill) && backfill.getState().rebuilt()) {
             moveRebuiltShards();
           }
+          replayRoundAdded &= !thread.equals(live);
           releaseRounds();
           if (thread.isUnfinished()) {
             advanceThread(thread, unrecordedWriters);
           }
         });
+  }
+
+  private boolean mustBackfillYield() {
+    return live.isBehind()
+        && live.getCpuShare() > 0
+        && live.getCpuShare() < MIN_UNCONTENDED_CPU_SHARE
+        && backfill.measureAdvanceMicros() < YIELDING_INTERVAL_MICROS;
   }
 
   /** Each round has reached the backfill thread before this, or reaches the live one after it. */
@@ -273,9 +299,13 @@ public final class ShardHost {
     List<Round> rounds = List.copyOf(heldRounds);
     heldRounds.clear();
     for (Round round : rounds) {
-      if (holdsReplay && round.receivedMicros < recentMicros) {
+      // After a stall, new batches can be older than recentMicros too.
+      boolean old =
+          round.receivedMicros < Math.min(recentMicros, peers.getProcessedMicros(round.sender));
+      if (old && (holdsReplay || (replayRoundAdded && live.isBehind() && peers.isReplaying()))) {
         heldRounds.add(round);
       } else {
+        replayRoundAdded |= old;
         addRound(round, isRebuilding() ? List.of(live, backfill) : List.of(live));
       }
     }

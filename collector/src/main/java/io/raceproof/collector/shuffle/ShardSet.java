@@ -55,6 +55,7 @@ final class ShardSet {
    *
    * @param unfinishedMicros the time reached by the slowest shard that has yielded, or {@link
    *     Long#MAX_VALUE}
+   * @param exactUnfinishedMicros the same without the provisional shards
    * @param backlogMicros the most event time that a shard has left to its target
    * @param bufferFull whether a shard that has yielded is short of memory for further accesses
    * @param rebuilt whether there are shards, and each {@link Shard#isRebuilt is rebuilt}
@@ -64,16 +65,25 @@ final class ShardSet {
   record State(
       List<CollectorStatus.HotKey> hotKeys,
       long unfinishedMicros,
+      long exactUnfinishedMicros,
       long backlogMicros,
       boolean bufferFull,
       boolean rebuilt,
       long evictedThroughMicros,
       long failedMicros) {
-    static final State IDLE = new State(List.of(), Long.MAX_VALUE, 0, false, false, 0, 0);
+    static final State IDLE =
+        new State(List.of(), Long.MAX_VALUE, Long.MAX_VALUE, 0, false, false, 0, 0);
 
     State clearProgress() {
       return new State(
-          hotKeys, Long.MAX_VALUE, 0, false, false, evictedThroughMicros, failedMicros);
+          hotKeys,
+          Long.MAX_VALUE,
+          Long.MAX_VALUE,
+          0,
+          false,
+          false,
+          evictedThroughMicros,
+          failedMicros);
     }
   }
 
@@ -206,6 +216,11 @@ final class ShardSet {
                     new CollectorStatus.HotKey(key.keyHash(), "", (long) key.accessesPerSecond()))
             .toList(),
         unfinished.stream().mapToLong(Shard::getAnalyzedMicros).min().orElse(Long.MAX_VALUE),
+        unfinished.stream()
+            .filter(shard -> !shard.isProvisional())
+            .mapToLong(Shard::getAnalyzedMicros)
+            .min()
+            .orElse(Long.MAX_VALUE),
         unfinished.stream().mapToLong(Shard::getBacklogMicros).max().orElse(0),
         unfinished.stream()
             .anyMatch(shard -> !shard.isProvisional() && shard.resources.isBufferFull()),

@@ -16,12 +16,19 @@ import org.slf4j.LoggerFactory;
 final class ShardThread {
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardThread.class);
 
+  private static final long MAX_BACKLOG_MICROS = 2_000_000;
+  private static final long MAX_ADVANCE_MICROS = 1_000_000;
+
   private final Peers peers;
   private final Worker worker;
   private final ShardSet shards;
   private ShardSet.State state = ShardSet.State.IDLE;
   private long analyzedMicros;
   private boolean advancing;
+  private long advanceStartMicros;
+
+  /** From the request to the result, so it includes the rounds that were queued before it. */
+  private long lastAdvanceMicros;
 
   /** Rises whenever the set gets other shards, which an earlier advance says nothing about. */
   private long assignmentVersion;
@@ -70,6 +77,7 @@ final class ShardThread {
       return;
     }
     advancing = true;
+    advanceStartMicros = peers.getClock().getMonotonicMicros();
     ShardSet.Watermark watermark =
         new ShardSet.Watermark(
             peers.getMinimum(PeerMessage.Progress::sealedMicros),
@@ -84,6 +92,7 @@ final class ShardThread {
         target -> target.advanceShards(watermark, check),
         output -> {
           advancing = false;
+          lastAdvanceMicros = measureAdvanceMicros();
           reporter.applyCheck(check);
           if (version == assignmentVersion) {
             state = output.state();
@@ -99,6 +108,22 @@ final class ShardThread {
 
   ShardSet.State getState() {
     return state;
+  }
+
+  /** Whether accesses or rounds wait for this thread. */
+  boolean isBehind() {
+    return state.backlogMicros() > MAX_BACKLOG_MICROS
+        || Math.max(lastAdvanceMicros, advancing ? measureAdvanceMicros() : 0) > MAX_ADVANCE_MICROS;
+  }
+
+  /** See {@link Worker#getCpuShare}. */
+  double getCpuShare() {
+    return worker.getCpuShare();
+  }
+
+  /** Returns the time since the latest advance was requested. */
+  long measureAdvanceMicros() {
+    return peers.getClock().getMonotonicMicros() - advanceStartMicros;
   }
 
   boolean isUnfinished() {

@@ -112,6 +112,19 @@ final class ShufflePipeline {
     writer = new ChunkWriter(peers.getMap());
   }
 
+  /**
+   * Hands the batches from before {@code micros} to {@code target}. Call it after {@link
+   * #startEpoch}.
+   */
+  void moveBatchesBefore(long micros, ShufflePipeline target) {
+    for (ShuffleQueue.Item item : queue.removeItemsBefore(micros)) {
+      long eventCount = item.replayed ? 0 : item.entry.getEventCount();
+      pendingEventCount -= eventCount;
+      target.pendingEventCount += eventCount;
+      target.queue.addItem(item, null);
+    }
+  }
+
   void setMaxRoundCount(int count) {
     maxRoundCount = count;
   }

@@ -39,6 +39,7 @@ final class ShuffleQueue {
 
     private @Nullable Batch batch;
     private boolean loaded;
+    private boolean removed;
 
     Item(LogEntry entry, long queuedMicros, boolean replayed) {
       this.entry = entry;
@@ -106,11 +107,22 @@ final class ShuffleQueue {
         count++) {
       Item item = items.removeFirst();
       bytes += costs.applyAsLong(item.entry);
-      cachedBytes -= item.getCachedBytes();
       consumer.accept(item, item.batch);
-      item.batch = null;
-      item.loaded = false;
+      evictBatch(item);
     }
+  }
+
+  /** Removes the leading items that were received before {@code micros}, without their content. */
+  List<Item> removeItemsBefore(long micros) {
+    List<Item> removed = new ArrayList<>();
+    while (!items.isEmpty() && items.getFirst().entry.getReceivedMicros() < micros) {
+      evictBatch(items.getFirst());
+      // A running prefetch may still load the original item.
+      Item item = items.removeFirst();
+      item.removed = true;
+      removed.add(new Item(item.entry, item.queuedMicros, item.replayed));
+    }
+    return removed;
   }
 
   /**
@@ -139,12 +151,20 @@ final class ShuffleQueue {
             missing.stream().map(item -> Optional.ofNullable(log.readPrefix(item.entry))).toList(),
         batches -> {
           for (int index = 0; index < missing.size(); index++) {
-            cacheBatch(missing.get(index), batches.get(index).orElse(null));
+            if (!missing.get(index).removed) {
+              cacheBatch(missing.get(index), batches.get(index).orElse(null));
+            }
           }
           reading = false;
           onLoaded.run();
         },
         failure -> reading = false);
+  }
+
+  private void evictBatch(Item item) {
+    cachedBytes -= item.getCachedBytes();
+    item.batch = null;
+    item.loaded = false;
   }
 
   private void cacheBatch(Item item, @Nullable Batch batch) {

@@ -10,6 +10,7 @@ import io.raceproof.collector.platform.Scheduler;
 import io.raceproof.collector.platform.Worker;
 import io.raceproof.protocol.batch.Batch;
 import io.raceproof.protocol.cluster.Member;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -46,6 +47,14 @@ public final class Shuffler {
   private final Scheduler scheduler;
   private final ShufflePipeline live;
   private final ShufflePipeline replay;
+
+  /**
+   * What this collector had not delivered when it returned to the map. The others' watermark has
+   * passed it, and its partners leave the shards in time, so it does not wait for {@link #replay}.
+   */
+  private final ShufflePipeline backlog;
+
+  private boolean wasMember;
   private Consumer<LogEntry> onUnreadable = entry -> {};
   private long nextRoundId;
   private long replayIdleMicros;
@@ -62,9 +71,9 @@ public final class Shuffler {
     this.peers = peers;
     this.scheduler = platform.scheduler();
     this.live = createPipeline(platform.createWorker("shuffle"), settings);
-    this.replay = createPipeline(platform.createWorker("replay"), settings);
-    replay.setPauseFactor(REPLAY_PAUSE_FACTOR);
-    replay.setMaxResendMicros(MAX_REPLAY_RESEND_MICROS);
+    Worker replayReader = platform.createWorker("replay");
+    this.replay = createReplayPipeline(replayReader, settings);
+    this.backlog = createReplayPipeline(replayReader, settings);
     this.replayIdleMicros = scheduler.getMonotonicMicros();
     this.clusterProcessedMicros = scheduler.getWallMicros();
   }
@@ -89,6 +98,11 @@ public final class Shuffler {
         log.listEntries(entry -> entry.isOwned() && entry.getReceivedMicros() >= recentMicros));
     replay.startEpoch(
         log.listEntries(entry -> entry.isOwned() && entry.getReceivedMicros() < recentMicros));
+    backlog.startEpoch(List.of());
+    if (peers.isSelfMember() && !wasMember) {
+      live.moveBatchesBefore(scheduler.getWallMicros() - RECENT_MICROS, backlog);
+    }
+    wasMember = peers.isSelfMember();
   }
 
   public void sendRounds() {
@@ -102,6 +116,7 @@ public final class Shuffler {
   public void handleReply(Member sender, PeerMessage.ShuffleReply reply) {
     live.handleReply(sender, reply);
     replay.handleReply(sender, reply);
+    backlog.handleReply(sender, reply);
   }
 
   /**
@@ -113,7 +128,7 @@ public final class Shuffler {
 
   /** Returns the receive time that the replay has reached, or {@link Long#MAX_VALUE} after it. */
   public long getReplayedMicros() {
-    return replay.getOldestMicros();
+    return Math.min(replay.getOldestMicros(), backlog.getOldestMicros());
   }
 
   /**
@@ -126,7 +141,7 @@ public final class Shuffler {
   }
 
   public long getPendingEventCount() {
-    return live.getPendingEventCount();
+    return live.getPendingEventCount() + backlog.getPendingEventCount();
   }
 
   private void sendReplayRounds() {
@@ -142,8 +157,17 @@ public final class Shuffler {
         liveLagMicros > MAX_LIVE_LAG_MICROS
             ? Math.max(MIN_REPLAY_ROUND_COUNT, replayRoundCount / 2)
             : Math.min(REPLAY_ROUND_COUNT, replayRoundCount + 1);
-    replay.setMaxRoundCount(yields ? 1 : replayRoundCount);
-    replay.sendRounds();
+    for (ShufflePipeline pipeline : List.of(backlog, replay)) {
+      pipeline.setMaxRoundCount(yields ? 1 : replayRoundCount);
+      pipeline.sendRounds();
+    }
+  }
+
+  private ShufflePipeline createReplayPipeline(Worker reader, CollectorSettings settings) {
+    ShufflePipeline pipeline = createPipeline(reader, settings);
+    pipeline.setPauseFactor(REPLAY_PAUSE_FACTOR);
+    pipeline.setMaxResendMicros(MAX_REPLAY_RESEND_MICROS);
+    return pipeline;
   }
 
   private ShufflePipeline createPipeline(Worker reader, CollectorSettings settings) {

@@ -62,6 +62,38 @@ class AnalysisCostTest {
   }
 
   @Test
+  void starvedCollectorIsEjectedUntilItsCpuReturns() {
+    first.cpuShare = 0.2;
+    runLoad(15);
+    long epoch = cluster.controller.getMap().epoch();
+    assertThat(cluster.controller.getMap().partitionOwners()).doesNotContain(first.host);
+
+    runLoad(60);
+    assertNewRacesComplete();
+    assertThat(cluster.controller.getMap().epoch()).isEqualTo(epoch);
+    assertThat(countEvents(EmitterLedger::sampledOut)).isZero();
+
+    first.cpuShare = 1;
+    runLoad(6);
+    assertThat(cluster.controller.getMap().partitionOwners()).contains(first.host);
+    runLoad(30);
+  }
+
+  @Test
+  void nobodyIsEjectedForACostlyKeyOrACpuThatAllLack() {
+    long epoch = cluster.controller.getMap().epoch();
+    setLoadPercent(first, 200);
+    runLoad(20);
+    setLoadPercent(first, 50);
+    cluster.collectors.forEach(collector -> collector.cpuShare = 0.3);
+    runLoad(20);
+    cluster.collectors.forEach(collector -> collector.cpuShare = 1);
+    runLoad(30);
+
+    assertThat(cluster.controller.getMap().epoch()).isEqualTo(epoch);
+  }
+
+  @Test
   void newRacesOfMovedPartitionsDoNotWaitForALongReplay() {
     cluster.collectors.forEach(collector -> collector.replayDelayMicros = 15 * SECOND);
     first.losePower();
@@ -77,6 +109,19 @@ class AnalysisCostTest {
     }
 
     assertThat(measureMaxAcknowledgementMicros(startMicros)).isLessThan(SECOND);
+    assertThat(countEvents(EmitterLedger::sampledOut)).isZero();
+  }
+
+  @Test
+  void backlogOfAProvisionalShardStartsNoSampling() {
+    cluster.collectors.forEach(collector -> collector.replayDelayMicros = 15 * SECOND);
+    first.losePower();
+    cluster.collectors.forEach(collector -> setLoadPercent(collector, 85));
+    runLoad(20);
+    cluster.collectors.forEach(collector -> collector.replayDelayMicros = 0);
+    cluster.collectors.forEach(collector -> setLoadPercent(collector, 25));
+    runLoad(40);
+
     assertThat(countEvents(EmitterLedger::sampledOut)).isZero();
   }
 

@@ -29,6 +29,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedCollector implements CollectorRegistry, CandidateSink {
   private static final int CODEC_SAMPLING_PERIOD = 64;
   private static final long SCRUB_READ_MICROS = 2000;
+  private static final long CPU_TEST_MICROS = 250_000;
   private static final Set<String> READER_NAMES =
       Set.of("lookup", "repair", "replay", "shuffle", "verify");
 
@@ -59,6 +61,9 @@ final class SimulatedCollector implements CollectorRegistry, CandidateSink {
 
   /** What the shards take for each access that a pass pairs, if it was not 0 at the start. */
   long accessCostMicros;
+
+  /** How much of a CPU a busy thread gets, which divides the speed of the shards. */
+  double cpuShare = 1;
 
   long lookupDelayMicros;
 
@@ -132,12 +137,23 @@ final class SimulatedCollector implements CollectorRegistry, CandidateSink {
               () -> cluster.network.drawDelayMicros() + diskDelayMicros,
               getDisk()::takeWriteMicros);
       case "analysis", "backfill" ->
-          analysisStepMicros > 0 || accessCostMicros > 0
-              ? process.createComputingWorker(
-                  () -> analysisStepMicros,
-                  () -> accessCostMicros,
-                  () -> node.getPairedAccessCount())
-              : process.createWorker(() -> analysisDelayMicros, () -> 0);
+          addCpuShare(
+              analysisStepMicros > 0 || accessCostMicros > 0
+                  ? process.createComputingWorker(
+                      () -> analysisStepMicros,
+                      () -> (long) (accessCostMicros / cpuShare),
+                      () -> node.getPairedAccessCount())
+                  : process.createWorker(() -> analysisDelayMicros, () -> 0));
+      case "cpu-test" ->
+          addCpuShare(
+              new Worker() {
+                /** The task would spin forever, because the simulated clock stands still in it. */
+                @Override
+                public <T> void submitTask(
+                    Callable<T> task, Consumer<T> onSuccess, Consumer<Exception> onFailure) {
+                  process.scheduleTask(CPU_TEST_MICROS, () -> onSuccess.accept(null));
+                }
+              });
       case "candidates", "seals", "views" -> process.createWorker(() -> judgeDelayMicros, () -> 0);
       case "scrub" -> process.createWorker(() -> SCRUB_READ_MICROS + readDelayMicros, () -> 0);
       default ->
@@ -148,6 +164,21 @@ final class SimulatedCollector implements CollectorRegistry, CandidateSink {
                       + (name.equals("lookup") ? lookupDelayMicros : 0)
                       + (READER_NAMES.contains(name) ? readDelayMicros : 0),
               () -> 0);
+    };
+  }
+
+  private Worker addCpuShare(Worker worker) {
+    return new Worker() {
+      @Override
+      public <T> void submitTask(
+          Callable<T> task, Consumer<T> onSuccess, Consumer<Exception> onFailure) {
+        worker.submitTask(task, onSuccess, onFailure);
+      }
+
+      @Override
+      public double getCpuShare() {
+        return cpuShare;
+      }
     };
   }
 

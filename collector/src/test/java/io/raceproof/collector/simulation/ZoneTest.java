@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.raceproof.protocol.batch.BatchId;
 import io.raceproof.protocol.cluster.Member;
 import io.raceproof.protocol.codec.Bytes;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -167,6 +168,69 @@ class ZoneTest {
                                 && sent.isAcknowledged()));
   }
 
+  @Test
+  void zoneLeavesAndReturnsInFewMaps() {
+    startCluster("abcabcabcabcabc", true);
+    cluster.queue.runFor(5 * SECOND);
+    long epoch = cluster.controller.getMap().epoch();
+    listCollectors("a").forEach(collector -> collector.process.setPaused(true));
+    cluster.queue.runFor(10 * SECOND);
+    assertThat(cluster.controller.getMap().collectors()).hasSize(10);
+    assertThat(cluster.controller.getMap().epoch()).isLessThanOrEqualTo(epoch + 2);
+
+    epoch = cluster.controller.getMap().epoch();
+    for (SimulatedCollector collector : listCollectors("a")) {
+      collector.process.setPaused(false);
+      cluster.queue.runFor(SECOND / 2);
+    }
+    cluster.queue.runFor(5 * SECOND);
+
+    assertThat(cluster.controller.getMap().collectors()).hasSize(15);
+    assertThat(cluster.controller.getMap().epoch()).isEqualTo(epoch + 1);
+    assertThat(simulation.finishHistory().violations).isEmpty();
+  }
+
+  @Test
+  void rebuildDoesNotKeepALostZoneInTheMap() {
+    startCluster("abcabcabca", true);
+    cluster.queue.runFor(10 * SECOND);
+    cluster.collectors.forEach(collector -> collector.replayDelayMicros = 10 * SECOND);
+    cluster.collectors.get(9).losePower();
+    cluster.queue.runFor(4 * SECOND);
+
+    listCollectors("b").forEach(collector -> collector.process.setPaused(true));
+    cluster.queue.runFor(5 * SECOND);
+
+    assertThat(cluster.controller.getMap().collectors()).hasSize(6);
+  }
+
+  @Test
+  void backlogOfAReturningZoneDelaysNoNewRace() {
+    startCluster("abcabc", true);
+    SimulatedEmitter isolated = cluster.addEmitter("isolated");
+    simulation.workload.excludedEmitter = isolated;
+    simulation.workload.emitRead(isolated, "isolated:", Bytes.EMPTY);
+    cluster.queue.runFor(5 * SECOND);
+    setZoneCutOff("a", isolated, true);
+    for (int count = 0; count < 30 * 20; count++) {
+      byte[] body = new byte[20_000];
+      cluster.queue.random.nextBytes(body);
+      simulation.workload.emitRead(isolated, "isolated:", Bytes.wrap(body));
+      cluster.queue.runFor(SECOND / 20);
+    }
+    listCollectors("a").forEach(collector -> collector.readDelayMicros = 5 * SECOND);
+    setZoneCutOff("a", isolated, false);
+    cluster.queue.runFor(5 * SECOND);
+    assertThat(cluster.controller.getMap().collectors()).hasSize(6);
+
+    long returnMicros = cluster.queue.getNowMicros();
+    cluster.queue.runFor(8 * SECOND);
+    assertThat(cluster.controller.getStatus().windows().recentSeconds())
+        .anyMatch(second -> second.epochSecond() * SECOND > returnMicros + 4 * SECOND);
+    listCollectors("a").forEach(collector -> collector.readDelayMicros = 0);
+    assertThat(simulation.finishHistory().violations).isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"abc", "abcabc", "abcabcabc", "aaaabbbbcccc"})
   void slowZoneDoesNotStallTheOthers(String zones) {
@@ -217,6 +281,22 @@ class ZoneTest {
     cluster = simulation.cluster;
     startMicros = cluster.queue.getNowMicros();
     simulation.startRaces();
+  }
+
+  /** Separates {@code zone} and {@code emitter} from all other hosts, or connects them again. */
+  private void setZoneCutOff(String zone, SimulatedEmitter emitter, boolean cutOff) {
+    List<String> inside = new ArrayList<>(List.of(emitter.host));
+    listCollectors(zone).forEach(collector -> inside.add(collector.host));
+    List<String> outside = new ArrayList<>(List.of(SimulatedCluster.CONTROLLER_HOST));
+    cluster.collectors.forEach(collector -> outside.add(collector.host));
+    cluster.emitters.forEach(other -> outside.add(other.host));
+    outside.removeAll(inside);
+    for (String host : inside) {
+      for (String other : outside) {
+        cluster.network.setBlocked(host, other, cutOff);
+        cluster.network.setBlocked(other, host, cutOff);
+      }
+    }
   }
 
   private static IntFunction<String> declareZones(String zones) {

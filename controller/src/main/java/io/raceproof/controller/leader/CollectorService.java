@@ -40,7 +40,8 @@ final class CollectorService implements CollectorRegistry {
 
   private final StateAccess access;
   private final EjectionPolicy ejections = new EjectionPolicy();
-  private final Semaphore ejectionPermit = new Semaphore(1);
+  private final ReturningCollectors returning = new ReturningCollectors();
+  private final Semaphore mapChangePermit = new Semaphore(1);
   private final CoverageTracker coverage;
   private final UntestedClasses untested;
   private final Map<Long, Instant> heartbeatTimes = new ConcurrentHashMap<>();
@@ -88,8 +89,8 @@ final class CollectorService implements CollectorRegistry {
               ejections.recordHealth(member, heartbeat.health(), access.getTime());
               return findRosterUpdate(state, heartbeat);
             });
-    if (!heartbeat.health().slowPeerDelayMillis().isEmpty()) {
-      ejectOutlier();
+    if (!heartbeat.health().slowPeerDelayMillis().isEmpty() || heartbeat.health().starved()) {
+      ejectOutliers();
     }
     if (update.isPresent()) {
       access.commitInBatch(update.get());
@@ -137,10 +138,12 @@ final class CollectorService implements CollectorRegistry {
       Optional<String> reason =
           access.callWithPriority(state -> findAdmissionReason(state.getMembership(), heartbeat));
       if (reason.isPresent()) {
-        access.commitCommand(
-            new StateCommand.AddCollector(member, heartbeat.mapEpoch(), access.getTime()));
-        access.runLocked(state -> ejections.markAdmitted(member, access.getTime()));
-        LOG.info("Added collector {}: {}", member.id(), reason.get());
+        commitAdmission(
+            new StateCommand.AddCollector(member, heartbeat.mapEpoch(), access.getTime()),
+            List.of(member),
+            reason.get());
+      } else if (access.callWithPriority(state -> recordProbation(state, heartbeat))) {
+        readmitCollectors(heartbeat);
       }
     } finally {
       admissions.remove(member.incarnation(), admission);
@@ -160,48 +163,87 @@ final class CollectorService implements CollectorRegistry {
     if (heartbeat.mapEpoch() == 0) {
       return Optional.of("its process has started");
     }
-    if (!EjectionPolicy.isDispensable(membership, member)) {
+    if (!EjectionPolicy.areDispensable(membership, List.of(member))) {
       return Optional.of("the other collectors do not span two failure domains");
     }
-    Duration probation = EjectionPolicy.getProbation(membership, member, access.getTime());
-    if (heartbeat.health().probationMillis() >= probation.toMillis()
-        && !ejections.delaysAdmission(membership.getMap(), member, access.getTime())) {
-      return Optional.of("it has passed the load test for " + probation.toSeconds() + " s");
-    }
-    ejections.markEjected(member, access.getTime());
     return Optional.empty();
   }
 
-  /** Heartbeats that arrive meanwhile do not wait, because collectors pass the new map on. */
-  private void ejectOutlier() throws IOException {
-    if (!ejectionPermit.tryAcquire()) {
+  /** Returns whether the collector is outside the map, and has passed its probation. */
+  private boolean recordProbation(ControllerState state, CollectorHeartbeat heartbeat) {
+    Member member = heartbeat.member();
+    if (state.getMembership().getMap().findCollector(member.incarnation()).isPresent()) {
+      return false;
+    }
+    Instant now = access.getTime();
+    Duration passed = Duration.ofMillis(heartbeat.health().probationMillis());
+    Duration required = EjectionPolicy.getProbation(state.getMembership(), member, now);
+    ejections.markEjected(member, now);
+    returning.recordProbation(member, passed, required, now);
+    return passed.compareTo(required) >= 0
+        && !ejections.delaysAdmission(state.getMembership().getMap(), member, now);
+  }
+
+  private void readmitCollectors(CollectorHeartbeat heartbeat) throws IOException {
+    if (!mapChangePermit.tryAcquire()) {
       return;
     }
     try {
       Instant now = access.getTime();
-      EjectionPolicy.Outlier outlier =
-          access
-              .callWithPriority(
-                  state ->
-                      ejections
-                          .findOutlier(state.getMembership().getMap(), now)
-                          .filter(
-                              found ->
-                                  ejections.canEject(state.getMembership(), found.member(), now)))
-              .orElse(null);
-      if (outlier != null) {
-        access.runLocked(state -> coverage.recordDeparture());
-        access.commitCommand(
-            new StateCommand.ExpireCollectors(Set.of(outlier.member().incarnation())));
-        access.runLocked(state -> ejections.markEjected(outlier.member(), now));
-        LOG.warn(
-            "Ejected collector {}: {} peers measured round trips of up to {} ms, far above their others",
-            outlier.member().id(),
-            outlier.reporterCount(),
-            outlier.maxDelayMillis());
+      String reason = "it has passed the load test";
+      if (!access.callWithPriority(state -> state.hasFormat(5))) {
+        commitAdmission(
+            new StateCommand.AddCollector(heartbeat.member(), heartbeat.mapEpoch(), now),
+            List.of(heartbeat.member()),
+            reason);
+        return;
+      }
+      List<Member> group = access.callWithPriority(state -> returning.selectGroup(now));
+      if (!group.isEmpty()) {
+        commitAdmission(new StateCommand.ReadmitCollectors(group, now), group, reason);
       }
     } finally {
-      ejectionPermit.release();
+      mapChangePermit.release();
+    }
+  }
+
+  private void commitAdmission(StateCommand command, List<Member> members, String reason)
+      throws IOException {
+    access.commitCommand(command);
+    for (Member member : members) {
+      access.runLocked(
+          state -> {
+            ejections.markAdmitted(member, access.getTime());
+            returning.removeCollector(member);
+          });
+      LOG.info("Added collector {}: {}", member.id(), reason);
+    }
+  }
+
+  /** Heartbeats that arrive meanwhile do not wait, because collectors pass the new map on. */
+  private void ejectOutliers() throws IOException {
+    if (!mapChangePermit.tryAcquire()) {
+      return;
+    }
+    try {
+      Instant now = access.getTime();
+      List<EjectionPolicy.Outlier> outliers =
+          access.callWithPriority(state -> ejections.selectEjections(state.getMembership(), now));
+      if (outliers.isEmpty()) {
+        return;
+      }
+      access.runLocked(state -> coverage.recordDeparture());
+      access.commitCommand(
+          new StateCommand.ExpireCollectors(
+              outliers.stream()
+                  .map(outlier -> outlier.member().incarnation())
+                  .collect(Collectors.toSet())));
+      for (EjectionPolicy.Outlier outlier : outliers) {
+        access.runLocked(state -> ejections.markEjected(outlier.member(), now));
+        LOG.warn("Ejected collector {}: {}", outlier.member().id(), outlier.describeCause());
+      }
+    } finally {
+      mapChangePermit.release();
     }
   }
 
@@ -245,10 +287,10 @@ final class CollectorService implements CollectorRegistry {
     return silent.stream()
         .filter(
             member -> {
-              int timeoutIndex =
-                  Math.max(
-                      membership.countRejoins(member, now),
-                      ejections.isDelayExplained(membership.getMap(), member, now) ? 1 : 0);
+              boolean explained =
+                  ejections.isDelayExplained(membership.getMap(), member, now)
+                      && !EjectionPolicy.isWholeZone(membership.getMap(), member, silent::contains);
+              int timeoutIndex = Math.max(membership.countRejoins(member, now), explained ? 1 : 0);
               return isSilent(
                   member,
                   majoritySilent || timeoutIndex >= HEARTBEAT_TIMEOUTS.size()

@@ -12,8 +12,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Decides which collector is ejected for being slow, and when it returns. See
@@ -42,8 +43,18 @@ final class EjectionPolicy {
    */
   private static final Duration ADMISSION_GROUP_TIME = Duration.ofSeconds(3);
 
-  /** A member that {@code reporterCount} peers, a majority, have measured as slow. */
-  record Outlier(Member member, int reporterCount, long maxDelayMillis) {}
+  /**
+   * A member that {@code reporterCount} peers, a majority, have measured as slow, or that is {@link
+   * CollectorHealth#starved}.
+   */
+  record Outlier(Member member, int reporterCount, long maxDelayMillis, boolean starved) {
+    String describeCause() {
+      return starved
+          ? "its analysis is behind, and gets under half as much of a CPU as its peers"
+          : "%d peers measured round trips of up to %d ms, far above their others"
+              .formatted(reporterCount, maxDelayMillis);
+    }
+  }
 
   private record Link(long reporterIncarnation, long peerIncarnation) {}
 
@@ -58,6 +69,7 @@ final class EjectionPolicy {
   private final Map<String, Instant> rebuildStartTimes = new HashMap<>();
 
   private final Set<String> saturatedIds = new HashSet<>();
+  private final Set<String> starvedIds = new HashSet<>();
   private Instant lastAdmissionAt = Instant.MIN;
 
   void recordHealth(Member reporter, CollectorHealth health, Instant now) {
@@ -66,11 +78,8 @@ final class EjectionPolicy {
     } else {
       rebuildStartTimes.remove(reporter.id());
     }
-    if (health.saturated()) {
-      saturatedIds.add(reporter.id());
-    } else {
-      saturatedIds.remove(reporter.id());
-    }
+    updateIds(saturatedIds, reporter.id(), health.saturated());
+    updateIds(starvedIds, reporter.id(), health.starved());
     health
         .slowPeerDelayMillis()
         .forEach(
@@ -97,6 +106,7 @@ final class EjectionPolicy {
   void markAdmitted(Member member, Instant now) {
     lastAdmissionAt = now;
     ejections.remove(member.id());
+    starvedIds.remove(member.id());
     reports
         .keySet()
         .removeIf(
@@ -109,7 +119,8 @@ final class EjectionPolicy {
     return ejections.containsKey(member.id());
   }
 
-  Optional<Outlier> findOutlier(ClusterMap map, Instant now) {
+  /** Returns the worst first. */
+  List<Outlier> listOutliers(ClusterMap map, Instant now) {
     reports.values().removeIf(report -> report.at().plus(REPORT_RETENTION).isBefore(now));
     Map<Long, List<Long>> delaysByPeer = new HashMap<>();
     reports.forEach(
@@ -120,36 +131,72 @@ final class EjectionPolicy {
                 .add(report.delayMillis());
           }
         });
+    Predicate<Member> isReported =
+        member ->
+            2 * delaysByPeer.getOrDefault(member.incarnation(), List.of()).size()
+                > map.collectors().size() - 1;
     return map.collectors().stream()
         .map(
             member -> {
               List<Long> delays = delaysByPeer.getOrDefault(member.incarnation(), List.of());
-              return new Outlier(member, delays.size(), delays.stream().reduce(0L, Math::max));
+              return new Outlier(
+                  member,
+                  delays.size(),
+                  delays.stream().reduce(0L, Math::max),
+                  starvedIds.contains(member.id()) && !isRebuilding(member, now));
             })
-        .filter(outlier -> 2 * outlier.reporterCount() > map.collectors().size() - 1)
         .filter(
             outlier ->
-                outlier.maxDelayMillis() >= MAX_EXPLAINED_DELAY.toMillis()
-                    || !isDelayExplained(map, outlier.member(), now))
-        .max(
+                outlier.starved()
+                    || (isReported.test(outlier.member())
+                        && (outlier.maxDelayMillis() >= MAX_EXPLAINED_DELAY.toMillis()
+                            || !isDelayExplained(map, outlier.member(), now)
+                            || isWholeZone(map, outlier.member(), isReported))))
+        .sorted(
             Comparator.comparingInt(Outlier::reporterCount)
-                .thenComparingLong(Outlier::maxDelayMillis));
+                .thenComparingLong(Outlier::maxDelayMillis)
+                .reversed())
+        .toList();
   }
 
-  /** Whether the others can carry the load and store two copies without {@code member}. */
-  boolean canEject(Membership membership, Member member, Instant now) {
-    List<String> ejectedZones =
+  /** Returns the worst outliers, as far as the others can do without them. */
+  List<Outlier> selectEjections(Membership membership, Instant now) {
+    List<Outlier> outliers = listOutliers(membership.getMap(), now);
+    List<Member> members = outliers.stream().map(Outlier::member).toList();
+    int count = 0;
+    while (count < members.size() && canEject(membership, members.subList(0, count + 1), now)) {
+      count++;
+    }
+    return outliers.subList(0, count);
+  }
+
+  /**
+   * Whether {@code condition} holds for exactly the several collectors of {@code member}'s zone.
+   * Load does not select a zone, and the zone's loss itself makes the others look saturated.
+   */
+  static boolean isWholeZone(ClusterMap map, Member member, Predicate<Member> condition) {
+    Predicate<Member> inZone = other -> other.getZoneOrDomain().equals(member.getZoneOrDomain());
+    return member.findZone().isPresent()
+        && map.collectors().stream().filter(inZone).count() > 1
+        && map.collectors().stream().allMatch(other -> condition.test(other) == inZone.test(other));
+  }
+
+  /** Whether the others can carry the load and store two copies without {@code members}. */
+  private boolean canEject(Membership membership, List<Member> members, Instant now) {
+    List<String> absentZones =
         ejections.values().stream()
             .filter(ejection -> now.minus(EJECTED_TIMEOUT).isBefore(ejection.seenAt()))
             .map(Ejection::zoneOrDomain)
             .toList();
-    int totalCount = membership.getMap().collectors().size() + ejectedZones.size();
+    int totalCount = membership.getMap().collectors().size() + absentZones.size();
+    List<String> ejectedZones =
+        Stream.concat(absentZones.stream(), members.stream().map(Member::getZoneOrDomain)).toList();
     // A cluster is sized for the loss of one zone, so one zone may be ejected whole.
     int maxCount =
-        ejectedZones.stream().allMatch(member.getZoneOrDomain()::equals)
+        Set.copyOf(ejectedZones).size() == 1
             ? (totalCount + ZONE_COUNT - 1) / ZONE_COUNT
             : totalCount / COLLECTORS_PER_EJECTION;
-    return ejectedZones.size() < maxCount && isDispensable(membership, member);
+    return ejectedZones.size() <= maxCount && areDispensable(membership, members);
   }
 
   /**
@@ -174,13 +221,22 @@ final class EjectionPolicy {
   }
 
   /** Whether the other active members span two failure domains. */
-  static boolean isDispensable(Membership membership, Member member) {
+  static boolean areDispensable(Membership membership, List<Member> members) {
+    List<String> ids = members.stream().map(Member::id).toList();
     return membership.getMap().collectors().stream()
-            .filter(other -> !other.id().equals(member.id()) && !membership.isDraining(other.id()))
+            .filter(other -> !ids.contains(other.id()) && !membership.isDraining(other.id()))
             .map(Member::failureDomain)
             .distinct()
             .count()
         >= 2;
+  }
+
+  private static void updateIds(Set<String> ids, String id, boolean included) {
+    if (included) {
+      ids.add(id);
+    } else {
+      ids.remove(id);
+    }
   }
 
   /** Returns how long {@code member} must pass its load test, which doubles with each return. */

@@ -228,9 +228,8 @@ final class StatusService implements StatusSource, NodeDirectory {
 
   private List<NodeStatus> describeNodes(ControllerState state) {
     Optional<Member> outlier =
-        sources
-            .ejections()
-            .findOutlier(state.getMembership().getMap(), access.getTime())
+        sources.ejections().listOutliers(state.getMembership().getMap(), access.getTime()).stream()
+            .findFirst()
             .map(EjectionPolicy.Outlier::member);
     return state.getMembership().listNodes().stream()
         .map(member -> describeNode(state, member, outlier.filter(member::equals).isPresent()))

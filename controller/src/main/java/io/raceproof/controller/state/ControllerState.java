@@ -235,6 +235,8 @@ public final class ControllerState implements ReplicatedState {
       getMembership().removeNode(remove.nodeId());
     } else if (command instanceof StateCommand.AddCollector add) {
       getMembership().addCollector(add.member(), add.knownEpoch(), add.at(), upgraded);
+    } else if (command instanceof StateCommand.ReadmitCollectors readmit) {
+      getMembership().readmitCollectors(readmit.members(), readmit.at());
     } else if (command instanceof StateCommand.ExpireCollectors expire) {
       getMembership().expireCollectors(expire.incarnations(), upgraded);
     } else if (command instanceof StateCommand.SetDraining drain) {

@@ -105,7 +105,7 @@ public final class Membership {
       return;
     }
     if (knownEpoch > 0 && (!upgraded || map.findCollector(member.incarnation()).isEmpty())) {
-      rejoins.put(member.id(), new Rejoins(member.incarnation(), countRejoins(member, at) + 1, at));
+      recordRejoin(member, at);
     }
     registerNode(member);
     List<Member> collectors = new ArrayList<>(map.collectors());
@@ -120,6 +120,21 @@ public final class Membership {
     collectors.removeIf(collector -> collector.id().equals(member.id()));
     collectors.add(member);
     rebalancePartitions(collectors, upgraded);
+  }
+
+  /** Skips those whose id is in the map, which a restart may have taken meanwhile. */
+  void readmitCollectors(List<Member> members, Instant at) {
+    List<Member> collectors = new ArrayList<>(map.collectors());
+    for (Member member : members) {
+      if (collectors.stream().noneMatch(collector -> collector.id().equals(member.id()))) {
+        recordRejoin(member, at);
+        registerNode(member);
+        collectors.add(member);
+      }
+    }
+    if (collectors.size() > map.collectors().size()) {
+      rebalancePartitions(collectors, /* upgraded= */ true);
+    }
   }
 
   void expireCollectors(Set<Long> incarnations, boolean upgraded) {
@@ -141,6 +156,10 @@ public final class Membership {
         windowCounts.put(counts.incarnation(), counts);
       }
     }
+  }
+
+  private void recordRejoin(Member member, Instant at) {
+    rejoins.put(member.id(), new Rejoins(member.incarnation(), countRejoins(member, at) + 1, at));
   }
 
   private void rebalancePartitions(List<Member> collectors, boolean upgraded) {

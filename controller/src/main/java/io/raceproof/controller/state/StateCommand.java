@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = StateCommand.RegisterNode.class, name = "register_node"),
   @JsonSubTypes.Type(value = StateCommand.RemoveNode.class, name = "remove_node"),
   @JsonSubTypes.Type(value = StateCommand.AddCollector.class, name = "add_collector"),
+  @JsonSubTypes.Type(value = StateCommand.ReadmitCollectors.class, name = "readmit_collectors"),
   @JsonSubTypes.Type(value = StateCommand.ExpireCollectors.class, name = "expire_collectors"),
   @JsonSubTypes.Type(value = StateCommand.SetDraining.class, name = "set_draining"),
   @JsonSubTypes.Type(value = StateCommand.UpdateRoster.class, name = "update_roster"),
@@ -82,6 +83,9 @@ public sealed interface StateCommand {
    * The resulting map's epoch exceeds {@code knownEpoch}, the highest that the collector has seen.
    */
   record AddCollector(Member member, long knownEpoch, Instant at) implements StateCommand {}
+
+  /** Returns former members to the map in one epoch. Needs format 5. */
+  record ReadmitCollectors(List<Member> members, Instant at) implements StateCommand {}
 
   record ExpireCollectors(Set<Long> incarnations) implements StateCommand {}
 

@@ -185,7 +185,7 @@ class BacklogTest {
                   List.of(),
                   List.of(),
                   List.of(),
-                  new CollectorHealth(Map.of(), 0, backlog, false, false),
+                  new CollectorHealth(Map.of(), 0, backlog, false, false, false),
                   null));
       leader.advanceSeconds(1);
     }

@@ -11,15 +11,17 @@ import java.util.Objects;
  * @param offerBacklog empty from a collector of an earlier release
  * @param rebuilding whether it has acquired partitions whose analysis has not caught up yet
  * @param saturated whether its own thread or disk has recently limited its ingestion
+ * @param starved whether its analysis is behind and gets far less of a CPU than its peers
  */
 public record CollectorHealth(
     Map<Long, Long> slowPeerDelayMillis,
     long probationMillis,
     OfferBacklog offerBacklog,
     boolean rebuilding,
-    boolean saturated) {
+    boolean saturated,
+    boolean starved) {
   public static final CollectorHealth NORMAL =
-      new CollectorHealth(Map.of(), 0, OfferBacklog.EMPTY, false, false);
+      new CollectorHealth(Map.of(), 0, OfferBacklog.EMPTY, false, false, false);
 
   public CollectorHealth {
     offerBacklog = Objects.requireNonNullElse(offerBacklog, OfferBacklog.EMPTY);
