@@ -12,16 +12,20 @@ import java.util.List;
  * hash's fields, and a stream's ids and consumer groups.
  */
 record KeyspaceDump(List<Entry> entries) {
-  /** {@code ttlMillis} is the server's real one, or 0 for a key that does not expire. */
-  record Entry(DatabaseKey key, Bytes payload, long ttlMillis) {}
+  /**
+   * {@code expiryEpochMillis} is the server's real one, which encodes the frozen time to live, or 0
+   * for a key that does not expire.
+   */
+  record Entry(DatabaseKey key, Bytes payload, long expiryEpochMillis) {}
 
   static KeyspaceDump readFrom(RedisServer server) throws IOException {
     List<Entry> entries = new ArrayList<>();
     for (DatabaseKey key : server.listKeys()) {
       long ttlMillis = server.executeOnKey("PTTL", key).asLong();
+      long expiryEpochMillis = ttlMillis > 0 ? System.currentTimeMillis() + ttlMillis : 0;
       RedisValue payload = server.executeOnKey("DUMP", key);
       if (!payload.isNil()) {
-        entries.add(new Entry(key, payload.asBytes(), Math.max(0, ttlMillis)));
+        entries.add(new Entry(key, payload.asBytes(), expiryEpochMillis));
       }
     }
     return new KeyspaceDump(entries);
@@ -31,7 +35,7 @@ record KeyspaceDump(List<Entry> entries) {
   void writeTo(RedisServer server) throws IOException {
     server.executeCommand(0, RedisCommand.of("FLUSHALL"));
     for (Entry entry : entries) {
-      server.executeOnKey("RESTORE", entry.key, entry.ttlMillis, entry.payload);
+      server.executeOnKey("RESTORE", entry.key, entry.expiryEpochMillis, entry.payload, "ABSTTL");
     }
   }
 }

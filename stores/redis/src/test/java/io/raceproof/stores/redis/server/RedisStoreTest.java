@@ -165,6 +165,20 @@ class RedisStoreTest {
     assertThat(client.sendCommand("PTTL lock")).isEqualTo("1500");
   }
 
+  /** A real second is one millisecond of a frozen time to live. */
+  @Test
+  void checkpointKeepsATimeToLiveWhileRealTimePasses() throws IOException, InterruptedException {
+    client.recordCommand("GET stock");
+    stores.deriveSeed(client.takeTraces(), event -> true).resetStores();
+    client.sendCommand("SET lock a PX 1500");
+    Checkpoint checkpoint = stores.createCheckpoint();
+    Thread.sleep(1_000);
+
+    checkpoint.restoreState();
+
+    assertThat(client.sendCommand("PTTL lock")).isEqualTo("1500");
+  }
+
   @Test
   void forwardsValuesLargerThanTheSocketBuffers() throws IOException {
     String value = "0123456789abcdef".repeat(1 << 19);
