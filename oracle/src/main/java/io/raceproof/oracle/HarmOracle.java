@@ -63,10 +63,36 @@ public final class HarmOracle {
       Laboratory laboratory,
       Proofs proofs,
       Exemptions exemptions) {
+    this(
+        new Context(
+            trial,
+            declarations,
+            laboratory,
+            new Observer(trial, laboratory, declarations, /* measuresNoise= */ true)),
+        proofs,
+        exemptions);
+  }
+
+  private HarmOracle(Context context, Proofs proofs, Exemptions exemptions) {
     this.exemptions = exemptions;
-    context =
-        new Context(trial, declarations, laboratory, new Observer(trial, laboratory, declarations));
+    this.context = context;
     judge = new OutcomeJudge(context, proofs);
+  }
+
+  /**
+   * Returns an oracle for which every value is data, which saves the repetitions of all runs. It
+   * can only confirm a proof on cells whose noise another trial has measured.
+   */
+  public HarmOracle withoutNoiseMasks() {
+    return new HarmOracle(
+        context.withObserver(
+            new Observer(
+                context.trial(),
+                context.laboratory(),
+                context.declarations(),
+                /* measuresNoise= */ false)),
+        Proofs.ALL,
+        exemptions);
   }
 
   /**

@@ -16,6 +16,7 @@ import io.raceproof.protocol.event.Resource;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -113,10 +114,17 @@ public record Refusal(Comparison comparison, Observation serial, Observation bef
                     LinkedHashMap::new,
                     Collectors.toList()))
             .values();
+    // Each group costs a probe, and a deep request reads dozens of caches and counters.
     return groups.stream()
+        .sorted(Comparator.comparing(group -> !hasContestedPattern(group.get(0))))
         .filter(group -> groups.size() > 1 && isAcceptedWithout(group))
         .findFirst()
         .orElse(read);
+  }
+
+  private boolean hasContestedPattern(Cell cell) {
+    return comparison.haveSamePattern(
+        comparison.findConcreteKey(cell), comparison.getTrial().contested().withoutField());
   }
 
   private List<Cell> listChangedReads() {

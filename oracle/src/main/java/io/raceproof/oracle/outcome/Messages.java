@@ -20,6 +20,8 @@ import java.util.stream.Stream;
 
 /** The values in requests and responses. */
 public final class Messages {
+  public static final Set<String> REPLACING_METHODS = Set.of("PUT", "PATCH");
+
   private static final Set<String> SAFE_METHODS = Set.of("GET", "HEAD", "OPTIONS");
   private static final Pattern EMBEDDED_FIELD =
       Pattern.compile("(\\w++)(?:\"\\s*:\\s*\"?|=)([^\"&,{}\\[\\]\\p{Cntrl}]+)");

@@ -6,18 +6,14 @@ import io.raceproof.oracle.experiment.StateEdit;
 import io.raceproof.oracle.experiment.Subject;
 import io.raceproof.oracle.experiment.Trial;
 import io.raceproof.protocol.config.Declarations;
-import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.ConsumedValue;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.run.Perturbation;
 import io.raceproof.protocol.run.Run;
 import io.raceproof.protocol.run.StoreState;
-import java.math.BigDecimal;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,7 +21,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,10 +29,9 @@ import org.jspecify.annotations.Nullable;
  * Not thread-safe.
  */
 public final class Observer {
-  private static final BigDecimal SEQUENCE_SHIFT = BigDecimal.valueOf(1_111);
-
   private final Trial trial;
   private final Laboratory laboratory;
+  private final boolean measuresNoise;
   private final Observation.Settings rawSettings;
   private final Map<Experiment, Optional<Observation>> rawObservations = new HashMap<>();
   private final Map<Experiment, Optional<Observation>> maskedObservations = new HashMap<>();
@@ -47,25 +41,39 @@ public final class Observer {
   private @Nullable Set<Cell> unmaskedCells;
   private @Nullable Map<Cell, StateEdit> counterShifts;
 
-  public Observer(Trial trial, Laboratory laboratory, Declarations declarations) {
-    this(trial, laboratory, declarations, Set.of(), /* acceptsTimeouts= */ false, NoiseLabel.NONE);
-  }
-
-  private Observer(
-      Trial trial,
-      Laboratory laboratory,
-      Declarations declarations,
-      Set<Resource> indexedKeys,
-      boolean acceptsTimeouts,
-      NoiseLabel noiseLabel) {
+  /** Unless {@code measuresNoise}, no run is repeated, and every value counts as data. */
+  public Observer(
+      Trial trial, Laboratory laboratory, Declarations declarations, boolean measuresNoise) {
     this.trial = trial;
     this.laboratory = laboratory;
+    this.measuresNoise = measuresNoise;
     rawSettings =
         new Observation.Settings(
             declarations,
             laboratory,
             Set.of(),
             findComparedTtlKeys(trial, laboratory),
+            Set.of(),
+            /* acceptsTimeouts= */ false,
+            NoiseLabel.NONE,
+            trial.seed(),
+            null);
+  }
+
+  private Observer(
+      Observer original,
+      Set<Resource> indexedKeys,
+      boolean acceptsTimeouts,
+      NoiseLabel noiseLabel) {
+    trial = original.trial;
+    laboratory = original.laboratory;
+    measuresNoise = original.measuresNoise;
+    rawSettings =
+        new Observation.Settings(
+            original.rawSettings.declarations(),
+            laboratory,
+            Set.of(),
+            original.rawSettings.comparedTtlKeys(),
             indexedKeys,
             acceptsTimeouts,
             noiseLabel,
@@ -75,44 +83,26 @@ public final class Observer {
 
   /** Returns an observer for which {@code cells} are data, although they change in a repetition. */
   public Observer withUnmaskedCells(Set<Cell> cells) {
-    Observer observer = new Observer(trial, laboratory, rawSettings.declarations());
+    Observer observer = new Observer(this, Set.of(), /* acceptsTimeouts= */ false, NoiseLabel.NONE);
     observer.dataCells.addAll(cells);
     return observer;
   }
 
   /** Returns an observer for which a repeatable effect that timed out has been accepted. */
   public Observer withAcceptedTimeouts() {
-    return new Observer(
-        trial,
-        laboratory,
-        rawSettings.declarations(),
-        Set.of(),
-        /* acceptsTimeouts= */ true,
-        NoiseLabel.NONE);
+    return new Observer(this, Set.of(), /* acceptsTimeouts= */ true, NoiseLabel.NONE);
   }
 
   /** Returns an observer for which each index of an array in {@code key} is a cell. */
   public Observer withIndexedKey(Resource key) {
-    return new Observer(
-        trial,
-        laboratory,
-        rawSettings.declarations(),
-        Set.of(key),
-        /* acceptsTimeouts= */ false,
-        NoiseLabel.NONE);
+    return new Observer(this, Set.of(key), /* acceptsTimeouts= */ false, NoiseLabel.NONE);
   }
 
   /**
    * Returns an observer that tells the masked values that {@code label} selects from the others.
    */
   public Observer withNoiseLabel(NoiseLabel label) {
-    return new Observer(
-        trial,
-        laboratory,
-        rawSettings.declarations(),
-        Set.of(),
-        /* acceptsTimeouts= */ false,
-        label);
+    return new Observer(this, Set.of(), /* acceptsTimeouts= */ false, label);
   }
 
   public Observation observeSeed() {
@@ -214,6 +204,9 @@ public final class Observer {
    * A repetition that takes another path, as with random sampling, would pass data off as noise.
    */
   private Run findRepetition(Experiment experiment, Run run) {
+    if (!measuresNoise) {
+      return run;
+    }
     for (Perturbation perturbation :
         List.of(Perturbation.ALL, Perturbation.CLOCKS, Perturbation.NONE)) {
       Optional<Run> repetition =
@@ -235,103 +228,9 @@ public final class Observer {
 
   private Map<Cell, StateEdit> getCounterShifts() {
     if (counterShifts == null) {
-      counterShifts = findCounterShifts();
+      counterShifts = measuresNoise ? new SequenceSearch(trial, this).findShifts() : Map.of();
     }
     return counterShifts;
-  }
-
-  /**
-   * A counter is a sequence if its results go to records that no other actor overwrites, and its
-   * position decides no path.
-   */
-  private Map<Cell, StateEdit> findCounterShifts() {
-    Map<Cell, StateEdit> shifts = new LinkedHashMap<>();
-    // Several sequences may be fields of one key, so each edit builds on the earlier ones.
-    List<StoreState.Entry> entries = new ArrayList<>(trial.seed().entries());
-    for (List<Integer> order : trial.listExtremeOrders()) {
-      Observation serial = observeRaw(new Subject.Serial(order));
-      for (Cell counter :
-          serial
-              .streamCells()
-              .filter(cell -> !shifts.containsKey(cell) && mayBeSequence(cell, serial))
-              .toList()) {
-        serial
-            .findNumber(counter)
-            .flatMap(
-                position ->
-                    CellEditor.writeField(
-                        new StoreState(entries),
-                        serial,
-                        counter,
-                        position.add(SEQUENCE_SHIFT).toPlainString()))
-            .filter(
-                edit ->
-                    tryRaw(serial.toExperiment().withSeedEdits(List.of(edit)))
-                        .filter(
-                            shifted ->
-                                haveSameWrites(serial.getRun(), shifted.getRun())
-                                    && shifted.listDifferences(serial).size() > 1)
-                        .isPresent())
-            .ifPresent(
-                edit -> {
-                  shifts.put(counter, edit);
-                  entries.add(
-                      0, new StoreState.Entry(edit.key(), Objects.requireNonNull(edit.value())));
-                });
-      }
-    }
-    return shifts;
-  }
-
-  private static boolean mayBeSequence(Cell counter, Observation serial) {
-    List<StepAccess> draws =
-        serial
-            .streamAccesses(counter)
-            .filter(access -> access.getResource().overlaps(counter.resource()))
-            .toList();
-    return counter.element() == null
-        && draws.stream().allMatch(draw -> draw.access().isUnitIncrement())
-        && draws.stream()
-            .anyMatch(
-                draw -> {
-                  Predicate<String> hasId =
-                      Pattern.compile(
-                              "\\b[A-Za-z_]*0*"
-                                  + draw.access().after().number()
-                                  + "(?![0-9A-Za-z])")
-                          .asPredicate();
-                  List<Cell> uses =
-                      serial
-                          .streamCells()
-                          .filter(
-                              cell ->
-                                  !cell.equals(counter)
-                                      && (!cell.isState()
-                                          || serial
-                                              .streamWrites(cell)
-                                              .anyMatch(
-                                                  write ->
-                                                      write.index() > draw.index()
-                                                          && write.getType()
-                                                              != AccessType.INCREMENT)))
-                          .filter(
-                              cell ->
-                                  hasId.test(cell.getKey().key() + " " + serial.collectWords(cell)))
-                          .toList();
-                  return uses.stream()
-                          .anyMatch(
-                              cell ->
-                                  cell.element() == null
-                                      && serial
-                                          .streamWrites(cell)
-                                          .filter(
-                                              write ->
-                                                  write.getResource().overlaps(cell.resource()))
-                                          .allMatch(write -> write.getActor() == draw.getActor()))
-                      || (draw.equals(draws.get(draws.size() - 1))
-                          && !uses.isEmpty()
-                          && uses.stream().allMatch(cell -> cell.element() != null));
-                });
   }
 
   /**
@@ -389,13 +288,14 @@ public final class Observer {
         .toList();
   }
 
-  private static boolean haveSameWrites(Run run, Run other) {
-    return listWriteKeys(run).equals(listWriteKeys(other));
+  static boolean haveSameWrites(Run run, Run other) {
+    return listWriteKeys(run, write -> true).equals(listWriteKeys(other, write -> true));
   }
 
-  private static List<String> listWriteKeys(Run run) {
+  static List<String> listWriteKeys(Run run, Predicate<StepAccess> writeFilter) {
     return StepAccess.listAll(run).stream()
         .filter(StepAccess::isWrite)
+        .filter(writeFilter)
         .map(write -> write.step().stepKey())
         .distinct()
         .sorted()

@@ -3,6 +3,7 @@ package io.raceproof.oracle.comparison.hidden;
 import io.raceproof.oracle.Judgment;
 import io.raceproof.oracle.comparison.Comparison;
 import io.raceproof.oracle.outcome.Cell;
+import io.raceproof.oracle.outcome.Messages;
 import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.oracle.outcome.OutsideCall;
 import io.raceproof.oracle.outcome.StepAccess;
@@ -21,14 +22,13 @@ import java.util.Set;
  * @param raw the comparison with nothing masked
  */
 record ReversedReplacements(Comparison raw) {
-  private static final Set<String> REPLACING_METHODS = Set.of("PUT", "PATCH");
-
   /** The third party may order the calls by a version, which no run shows. */
   Optional<Judgment> findDoubt() {
     return OutsideCall.selectAccepted(raw.getSuspect().getCalls()).stream()
         .filter(
             call ->
-                REPLACING_METHODS.contains(call.getRequest().method()) || sendsReplacedValue(call))
+                Messages.REPLACING_METHODS.contains(call.getRequest().method())
+                    || sendsReplacedValue(call))
         .map(OutsideCall::getAddress)
         .distinct()
         .filter(this::isReversed)
