@@ -141,6 +141,7 @@ public final class SandboxHost {
       host.testbed.getProcessPool().beginJob();
       host.builds.beginJob(RecordedBuilds.listBuilds(request));
       HostReply reply = host.serveRequest(request);
+      host.testbed.getProcessPool().endJob();
       host.imageLocks.retainImages(host.testbed.getProcessPool().listRunningImages());
       if (host.hasLostProcess()) {
         // Any verdict may be the kill's effect, so the worker must see the whole sandbox as killed.

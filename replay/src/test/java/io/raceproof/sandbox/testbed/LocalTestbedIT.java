@@ -417,6 +417,21 @@ class LocalTestbedIT {
   }
 
   @Test
+  void preparedProcessesExceedTheMemoryLimitUntilTheirJobEnds() throws IOException {
+    LocalTestbed testbed = TestbedFixture.startRun(1 << 20, FIRST, SECOND).getTestbed();
+    ProcessPool pool = testbed.getProcessPool();
+    testbed.prepareProcesses(Set.of(FIRST, SECOND));
+    testbed.startProcesses(Set.of(FIRST));
+
+    pool.enforceMemoryLimit(/* machineHasSpareMemory= */ true);
+    assertThat(pool.listProcesses(ServiceProcess::isAlive)).hasSize(2);
+
+    pool.endJob();
+    pool.enforceMemoryLimit(/* machineHasSpareMemory= */ true);
+    assertThat(pool.listProcesses(ServiceProcess::isAlive)).containsExactly(pool.getProcess(FIRST));
+  }
+
+  @Test
   void objectPoolLeavesStepLabelsUnchanged() throws IOException {
     TestbedFixture fixture = TestbedFixture.startRun(FIRST);
     Set<Label> labels = new HashSet<>();

@@ -35,6 +35,7 @@ import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -263,6 +264,14 @@ public final class LocalTestbed implements Testbed {
   }
 
   @Override
+  public void restartProcesses(Set<Origin> restartedOrigins) {
+    endRun();
+    restartedOrigins.stream().map(pool::getProcess).forEach(ServiceProcess::kill);
+    pool.assignFreshProcesses(restartedOrigins);
+    awaitStartingProcesses();
+  }
+
+  @Override
   public Runnable substituteFreshProcesses() {
     endRun();
     Map<Origin, ServiceProcess> warm = pool.unassignUsedProcesses();
@@ -322,6 +331,13 @@ public final class LocalTestbed implements Testbed {
   }
 
   @Override
+  public boolean hasFreshProcess(Origin origin) {
+    return pool.listAssignedProcesses().stream()
+        .anyMatch(
+            process -> origin.equals(process.getOrigin()) && process.getState() == State.FRESH);
+  }
+
+  @Override
   public void exchangeProcesses() {
     pool.rotateAssignments();
   }
@@ -369,6 +385,25 @@ public final class LocalTestbed implements Testbed {
   public void injectRequest(Event entry, Event recordedEntry) {
     ServiceProcess process = admitEntry(ValueSupplier.getTaskId(entry), recordedEntry);
     stepper.runStep(() -> traffic.injectRequest(process, entry));
+  }
+
+  @Override
+  public void runEntriesConcurrently(
+      List<Event> recordedEntries, Function<Event, Optional<Bytes>> responses) {
+    stepper.runStep(
+        () ->
+            recordedEntries.forEach(
+                entry ->
+                    traffic.injectRequest(
+                        admitEntry(ValueSupplier.getTaskId(entry), entry), entry)));
+    stepper.drainRun(
+        call ->
+            call.toGate()
+                .map(Gate.Call::event)
+                .flatMap(responses)
+                .ifPresentOrElse(
+                    response -> call.answer(RecordedResponse.decode(response)),
+                    () -> call.fail(Completion.FAILED)));
   }
 
   @Override

@@ -40,6 +40,12 @@ public final class ProcessPool {
   /** By process key, least recently assigned first. */
   private final Map<Long, ServiceProcess> processes = new LinkedHashMap<>();
 
+  /**
+   * The processes that the current job has reserved for a later step. They may exceed the slot's
+   * share.
+   */
+  private final Set<ServiceProcess> jobProcesses = new HashSet<>();
+
   private final Set<String> databaseServices = new HashSet<>();
   private Map<String, Set<String>> buildPaths = new HashMap<>();
   private final StartFailures startFailures = new StartFailures();
@@ -81,6 +87,11 @@ public final class ProcessPool {
     discardedKilledProcess = false;
   }
 
+  /** From now on, the job's processes stay warm only within the slot's share of the memory. */
+  public synchronized void endJob() {
+    jobProcesses.clear();
+  }
+
   /** Whether a signal from outside has ended a process since {@link #beginJob}. */
   public synchronized boolean hasKilledProcess() {
     return discardedKilledProcess || !listProcesses(ServiceProcess::wasKilledFromOutside).isEmpty();
@@ -92,6 +103,7 @@ public final class ProcessPool {
     List<ServiceProcess> ended = listProcesses(process -> !process.isAlive());
     discardedKilledProcess |= ended.stream().anyMatch(ServiceProcess::wasKilledFromOutside);
     processes.values().removeAll(ended);
+    ended.forEach(jobProcesses::remove);
   }
 
   /** Must precede the first launch. */
@@ -131,6 +143,11 @@ public final class ProcessPool {
       }
     }
     serveOrigins(origins, State.USED);
+  }
+
+  /** Gives a process that has served no request to each of {@code origins} that has none. */
+  synchronized void assignFreshProcesses(Collection<Origin> origins) {
+    serveOrigins(origins, State.FRESH);
   }
 
   /**
@@ -181,7 +198,7 @@ public final class ProcessPool {
     if (!uncovered.isEmpty()
         && evictProcesses(uncovered.stream().mapToLong(new ProcessMemory()::getBytes).sum())) {
       // No agent can register before this method returns.
-      uncovered.forEach(used -> launchProcess(used.getBuild(), used.getOverrides()).holdStartup());
+      uncovered.forEach(used -> launchHeldProcess(used.getBuild(), used.getOverrides()));
     }
   }
 
@@ -219,14 +236,19 @@ public final class ProcessPool {
   }
 
   /**
-   * Launches a {@code HELD} process for each that {@code origins} lack, if the memory limit allows
-   * all of them.
+   * Launches a {@code HELD} process for each that {@code origins} lack, as far as the memory
+   * allows, and keeps the warm ones of their builds.
    */
   synchronized void launchMissingProcesses(Collection<Origin> origins) {
     List<ServiceBuild> missing = listMissingBuilds(origins);
-    if (computeFreeBytes(new ProcessMemory()) >= missing.size() * STARTING_PROCESS_BYTES) {
-      missing.forEach(build -> launchProcess(build, Map.of()).holdStartup());
-    }
+    Set<ServiceBuild> needed =
+        origins.stream().map(builds::selectBuild).collect(Collectors.toSet());
+    jobProcesses.addAll(listProcesses(process -> needed.contains(process.getBuild())));
+    long freeBytes =
+        getJobLimitBytes(MachineLoad.hasSpareMemory()) - evictOtherJobs(0, new ProcessMemory());
+    missing.stream()
+        .limit(Math.max(0, freeBytes / STARTING_PROCESS_BYTES))
+        .forEach(build -> launchHeldProcess(build, Map.of()));
   }
 
   private List<ServiceBuild> listMissingBuilds(Collection<Origin> origins) {
@@ -357,9 +379,8 @@ public final class ProcessPool {
   }
 
   synchronized void enforceMemoryLimit(boolean machineHasSpareMemory) {
-    long limitBytes = machineHasSpareMemory ? burstLimitBytes : memoryLimitBytes;
-    if (!evictProcesses(0)
-        && computeFreeBytes(new ProcessMemory()) < memoryLimitBytes - limitBytes) {
+    long limitBytes = getJobLimitBytes(machineHasSpareMemory);
+    if (!evictProcesses(0, limitBytes)) {
       processes.values().stream()
           .max(Comparator.comparingLong(new ProcessMemory()::getBytes))
           .ifPresent(
@@ -372,17 +393,45 @@ public final class ProcessPool {
     }
   }
 
-  /** Ends unassigned processes until {@code neededBytes} are free, and returns whether they are. */
+  private long getJobLimitBytes(boolean machineHasSpareMemory) {
+    return machineHasSpareMemory ? burstLimitBytes : memoryLimitBytes;
+  }
+
   private boolean evictProcesses(long neededBytes) {
+    return evictProcesses(neededBytes, getJobLimitBytes(MachineLoad.hasSpareMemory()));
+  }
+
+  /**
+   * Ends unassigned processes until {@code neededBytes} of {@code jobLimitBytes} are free, and
+   * returns whether they are.
+   */
+  private boolean evictProcesses(long neededBytes, long jobLimitBytes) {
     ProcessMemory memory = new ProcessMemory();
-    long freeBytes = computeFreeBytes(memory);
-    for (ServiceProcess process : listProcesses(other -> other.getOrigin() == null)) {
-      if (freeBytes < neededBytes) {
-        freeBytes += memory.getBytes(process);
+    long maxUsedBytes = jobLimitBytes - neededBytes;
+    return endUnassigned(
+            jobProcesses::contains, evictOtherJobs(neededBytes, memory), maxUsedBytes, memory)
+        <= maxUsedBytes;
+  }
+
+  /** Frees {@code neededBytes} of the slot's share if it can, and returns the bytes in use. */
+  private long evictOtherJobs(long neededBytes, ProcessMemory memory) {
+    return endUnassigned(
+        process -> !jobProcesses.contains(process),
+        memoryLimitBytes - computeFreeBytes(memory),
+        memoryLimitBytes - neededBytes,
+        memory);
+  }
+
+  /** Ends processes while over {@code maxUsedBytes} are in use, and returns the bytes in use. */
+  private long endUnassigned(
+      Predicate<ServiceProcess> filter, long usedBytes, long maxUsedBytes, ProcessMemory memory) {
+    for (ServiceProcess process : listProcesses(filter.and(each -> each.getOrigin() == null))) {
+      if (usedBytes > maxUsedBytes) {
+        usedBytes -= memory.getBytes(process);
         process.kill();
       }
     }
-    return freeBytes >= neededBytes;
+    return usedBytes;
   }
 
   private long computeFreeBytes(ProcessMemory memory) {
@@ -424,6 +473,12 @@ public final class ProcessPool {
           entry.getValue().resumeStartup();
         });
     return warm.isPresent();
+  }
+
+  private void launchHeldProcess(ServiceBuild build, Map<String, String> overrides) {
+    ServiceProcess process = launchProcess(build, overrides);
+    process.holdStartup();
+    jobProcesses.add(process);
   }
 
   private ServiceProcess launchProcess(ServiceBuild build, Map<String, String> overrides) {

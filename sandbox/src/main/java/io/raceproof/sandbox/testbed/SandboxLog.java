@@ -24,6 +24,7 @@ public final class SandboxLog {
       System.setProperty(prefix + "host", "debug");
       System.setProperty(prefix + "minimize", "debug");
       System.setProperty(prefix + "slice", "debug");
+      System.setProperty(prefix + "proof.ProcessWarmUp", "debug");
       System.setProperty(prefix + "proof.ReportValidation", "debug");
       System.setProperty(prefix + "proof", ENABLED || LEVEL.equals("runs") ? "debug" : "info");
       System.setProperty(prefix + "experiment", LEVEL.equals("trials") ? "trace" : "debug");

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 
 /**
  * The replay engine's control over real service processes.
@@ -67,9 +68,12 @@ public interface Testbed {
   /** Replaces the assigned processes with ones that have served no request. */
   void restartProcesses();
 
+  /** As {@link #restartProcesses()}, for the processes of {@code origins} only. */
+  void restartProcesses(Set<Origin> origins);
+
   /**
-   * As {@link #restartProcesses}, but keeps the warm processes if fresh ones can start beside them.
-   * The returned action, run between runs, assigns them again.
+   * As {@link #restartProcesses()}, but keeps the warm processes if fresh ones can start beside
+   * them. The returned action, run between runs, assigns them again.
    */
   Runnable substituteFreshProcesses();
 
@@ -85,11 +89,14 @@ public interface Testbed {
    */
   void prepareProcesses(Set<Origin> origins);
 
-  /** As {@link #restartProcesses}, and uses idle cores to start spares for the next restarts. */
+  /** As {@link #restartProcesses()}, and uses idle cores to start spares for the next restarts. */
   void restartProcessesWithSpares();
 
   /** Whether no assigned process has served a request. */
   boolean hasFreshProcesses();
+
+  /** Whether {@code origin} has a process that has served no request. */
+  boolean hasFreshProcess(Origin origin);
 
   /** Gives each origin another of its service's assigned processes, if there are several. */
   void exchangeProcesses();
@@ -115,6 +122,13 @@ public interface Testbed {
    * recorded one. Its tasks consume the values of {@code recordedEntry}.
    */
   void injectRequest(Event entry, Event recordedEntry);
+
+  /**
+   * Starts all HTTP {@code recordedEntries} at once, and runs them to their ends in no defined
+   * order. {@code responses} gives the encoded response to a call, or else that call fails.
+   */
+  void runEntriesConcurrently(
+      List<Event> recordedEntries, Function<Event, Optional<Bytes>> responses);
 
   /**
    * Returns the longest time between two runs of a job, or nothing if it does not repeat. Call it
