@@ -12,6 +12,7 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -136,6 +137,9 @@ public record CheckoutShop(RedisClient redis, HttpClient client, int firstPort, 
               ? DONE
               : SOLD_OUT;
       case "tax" -> SETTINGS.computeIfAbsent("tax-rate", redis::get);
+      case "rate" ->
+          SETTINGS.computeIfAbsent(
+              "rate", name -> Objects.requireNonNullElse(redis.get("tax-rate"), "0"));
       case "admit" -> admitOnce(order);
       case "enter" -> enterTurn();
       case "leave" -> leaveTurn();
@@ -149,7 +153,7 @@ public record CheckoutShop(RedisClient redis, HttpClient client, int firstPort, 
     if (order.scenario.startsWith("chain")) {
       return relayOrder(order);
     }
-    callService("pricing", "price", order);
+    callService("pricing", order.scenario.equals("rated") ? "rate" : "price", order);
     callService("ledger", "note", order);
     callService("turns", "note", order);
     callService("fraud", "screen", order);

@@ -101,6 +101,8 @@ public final class SandboxLaboratory implements Laboratory {
     branchesBySubject.put(subject, result.comparedValues().branches());
     runs.put(Experiment.of(subject), Optional.of(run));
     subjectsByState.putIfAbsent(run.finalState(), subject);
+    subjects.addOriginal(subject, result);
+    probePaths.addActors(run);
     run.steps().stream()
         .flatMap(step -> step.event().accesses().stream())
         .filter(access -> access.type().isWrite())
@@ -324,7 +326,7 @@ public final class SandboxLaboratory implements Laboratory {
     Optional<Run> restored = subjects.restoreState(experiment);
     if (restored.isPresent()) {
       Optional<Run> probed = tryProbes(experiment, restored.get());
-      if (probePaths.isTrusted(probe, probed, probes.listLiveEvents(probe, changedKeys))) {
+      if (probePaths.isTrusted(probe, probed, listRequiredEvents(probe))) {
         return probed.orElseThrow(SandboxLaboratory::createProbeFailure);
       }
     }
@@ -335,6 +337,14 @@ public final class SandboxLaboratory implements Laboratory {
       probePaths.addRun(probe, probed);
     }
     return probed.orElseThrow(SandboxLaboratory::createProbeFailure);
+  }
+
+  /** Whether a probe fills an inert cache or renews a rate limit depends on the stores alone. */
+  private List<Event> listRequiredEvents(Probe probe) {
+    return probes.listLiveEvents(probe, changedKeys).stream()
+        .filter(event -> !context.plan().liveSet().getInertKeys().followsCacheMiss(event))
+        .filter(event -> !context.plan().accessesOnlyInertKeys(event))
+        .toList();
   }
 
   private static SandboxException createProbeFailure() {

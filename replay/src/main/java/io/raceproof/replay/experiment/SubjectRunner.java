@@ -76,6 +76,15 @@ final class SubjectRunner {
     return Optional.ofNullable(prefixRuns.get(experiment.withoutProbes()));
   }
 
+  /** Lets {@link #restoreState} begin from the {@code original} run of {@code subject}. */
+  void addOriginal(Subject subject, RunResult original) {
+    Checkpoint checkpoint = original.checkpoint();
+    if (checkpoint != null) {
+      savedRuns.putIfAbsent(
+          Experiment.of(subject), Optional.of(new SavedRun(original.run(), checkpoint)));
+    }
+  }
+
   /** Call it while the stores hold the final state of {@code run}. */
   void saveState(Experiment experiment, Run run) throws IOException {
     if (hasActors(experiment.subject()) && !savedRuns.containsKey(experiment.withoutProbes())) {

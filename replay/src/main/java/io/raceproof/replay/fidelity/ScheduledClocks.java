@@ -80,6 +80,7 @@ public final class ScheduledClocks {
                 plan.eventsByActor(),
                 plan.liveSet(),
                 plan.argumentNoise(),
+                plan.lazyLoads(),
                 plan.issueOrder()));
   }
 

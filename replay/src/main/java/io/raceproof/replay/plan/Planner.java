@@ -221,6 +221,7 @@ public final class Planner {
         eventsByActor,
         liveSet,
         new ArgumentNoise(),
+        new LazyLoads(),
         new IssueOrder(recording).listActors(actors, first, second));
   }
 
@@ -249,6 +250,7 @@ public final class Planner {
         eventsByActor,
         whole.isSmall() ? whole : whole.withScope(Scope.RECORDED_ORDER),
         parent.argumentNoise(),
+        parent.lazyLoads(),
         List.of());
   }
 
@@ -299,6 +301,7 @@ public final class Planner {
                 callers),
             scope),
         parent.argumentNoise(),
+        parent.lazyLoads(),
         List.of());
   }
 

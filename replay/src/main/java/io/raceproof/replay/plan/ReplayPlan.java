@@ -26,6 +26,7 @@ public record ReplayPlan(
     List<List<Event>> eventsByActor,
     LiveSet liveSet,
     ArgumentNoise argumentNoise,
+    LazyLoads lazyLoads,
     List<Integer> issueOrder) {
   /**
    * Whether {@code key} is the contested key, apart from ids that a run allocates anew. A SQL row
@@ -122,7 +123,15 @@ public record ReplayPlan(
 
   ReplayPlan withIssueOrder(List<Integer> order) {
     return new ReplayPlan(
-        recording, declarations, contested, actors, eventsByActor, liveSet, argumentNoise, order);
+        recording,
+        declarations,
+        contested,
+        actors,
+        eventsByActor,
+        liveSet,
+        argumentNoise,
+        lazyLoads,
+        order);
   }
 
   /** Returns this plan with the live set of {@code scope}, which must not be the subtrees'. */
@@ -163,22 +172,30 @@ public record ReplayPlan(
         eventsByActor,
         replacement,
         argumentNoise,
+        lazyLoads,
         issueOrder);
   }
 
   /**
-   * Adopts the live callees and noisy arguments that the runs of {@code explored} have found. That
-   * plan must differ from this one only in its data.
+   * Adopts the live callees, noisy arguments and lazy loads that the runs of {@code explored} have
+   * found. That plan must differ from this one only in its data.
    */
   public void adoptGrowth(ReplayPlan explored) {
     liveSet.addAll(explored.liveSet);
     argumentNoise.addAll(explored.argumentNoise);
+    lazyLoads.addAll(explored.lazyLoads);
   }
 
   /** Whether the search can leave the order of the accesses to {@code resource} to chance. */
   public boolean ignoresOrderOf(Resource resource) {
     return (liveSet.getScope() == Scope.SINGLE_KEY || liveSet.getInertKeys().contains(resource))
         && !resource.overlaps(contested);
+  }
+
+  /** Whether {@code event} has accesses, and {@link #ignoresOrderOf} holds for each. */
+  public boolean accessesOnlyInertKeys(Event event) {
+    return !event.accesses().isEmpty()
+        && event.accesses().stream().map(Access::resource).allMatch(this::ignoresOrderOf);
   }
 
   /** Whether the runs give {@code command} its recorded result in any schedule. */

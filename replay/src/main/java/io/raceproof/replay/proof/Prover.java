@@ -119,7 +119,8 @@ public final class Prover {
     }
     ReproducedRace race = Objects.requireNonNull(lastRace);
     ReportValidation.Result result =
-        new ReportValidation(explorer, readers, provenCauses, race, proof).validateRace();
+        new ReportValidation(explorer, readers, provenCauses, race, proof, new ProcessWarmUp())
+            .validateRace();
     if (result instanceof ReportValidation.Passed passed) {
       wholeRace = passed.race().equals(race) ? null : passed.race();
       return Optional.empty();

@@ -1,7 +1,6 @@
 package io.raceproof.replay.proof;
 
 import io.raceproof.oracle.Judgment;
-import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.KeyPattern;
@@ -11,11 +10,8 @@ import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.run.Run;
-import io.raceproof.protocol.run.RunStep;
 import io.raceproof.protocol.witness.ReaderSource;
-import io.raceproof.replay.plan.Events;
 import io.raceproof.replay.plan.ReplayPlan;
-import io.raceproof.replay.plan.ResponseShapes;
 import io.raceproof.replay.schedule.LiveSetGrewException;
 import io.raceproof.replay.schedule.RunContext;
 import io.raceproof.replay.schedule.RunResult;
@@ -24,12 +20,13 @@ import io.raceproof.replay.stub.DivergentReplies;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,7 +43,8 @@ record ReportValidation(
     ReaderSource readers,
     ProvenCauses provenCauses,
     ReproducedRace race,
-    Proof proof) {
+    Proof proof,
+    ProcessWarmUp warmUp) {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReportValidation.class);
 
   sealed interface Result permits Passed, Veto {}
@@ -116,6 +114,7 @@ record ReportValidation(
     } catch (LiveSetGrewException e) {
       return validatePlan(plan, reuse);
     } catch (StateLeakException e) {
+      LOGGER.debug("an added service decides by its memory, so each run gets fresh processes");
       return validatePlan(plan, ProcessReuse.NONE);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -128,32 +127,59 @@ record ReportValidation(
       context.testbed().restartProcesses();
     }
     Runner runner = new Runner(context, reuse);
-    ReferenceRuns references = new ReferenceRuns(runner);
-    Certificate certificate = Objects.requireNonNull(proof.certificate());
-    List<List<Integer>> orders = certificate.references().stream().map(Run::actorOrder).toList();
-    for (List<Integer> order : orders) {
-      requireNoDoubt(references.addRun(order, orders));
-    }
     Schedule schedule =
         Schedule.ofStepOrder(
             race.result().operations().stream()
                 .filter(step -> isOrderRelevant(step.event(), context.plan()))
                 .toList(),
             race.schedule().actorOrder());
+    RunResult harmful =
+        reuse == ProcessReuse.WARM && !mayHoldClaim()
+            ? warmUp.executeFirstRun(context, runner, schedule)
+            : runner.execute(schedule);
+    requireNoDoubt(harmful);
     ReproducedRace whole =
-        new ReproducedRace(context.plan(), reuse, schedule, runner.execute(schedule), race.limit());
-    if (reuse == ProcessReuse.WARM) {
-      checkMemory(context, runner, references);
+        new ReproducedRace(context.plan(), reuse, schedule, harmful, race.limit());
+    ReferenceRuns references = new ReferenceRuns(runner);
+    List<List<Integer>> orders =
+        getCertificate().references().stream().map(Run::actorOrder).toList();
+    for (List<Integer> order : orders) {
+      requireNoDoubt(references.addRun(order, orders));
     }
-    requireNoDoubt(whole.result());
-    Judgment judgment =
-        new TrialJudge(
-                context, references, createOptions(whole), new OtherRaces(context.plan(), null))
-            .judgeRun(whole.schedule(), whole.result())
-            .judgment();
-    return whole.result().feasible() && repeatsProof(judgment)
+    if (reuse == ProcessReuse.WARM) {
+      checkMemory(context, runner, references, whole);
+    }
+    Judgment judgment = judgeHarmfulRun(context, references, whole);
+    return harmful.feasible() && repeatsProof(judgment)
         ? checkStubs(whole)
         : new Veto("with all services of the requests running, " + describeJudgment(judgment));
+  }
+
+  /**
+   * If every stub of the proof answered as its service does, the proof's trial has measured the
+   * noise of its cells. Noise in an added service can only hide the proof from an oracle without
+   * masks, so only that oracle's veto needs the repetitions.
+   */
+  private Judgment judgeHarmfulRun(
+      RunContext context, ReferenceRuns references, ReproducedRace whole) throws IOException {
+    TrialJudge judge =
+        new TrialJudge(
+            context, references, createOptions(whole), new OtherRaces(context.plan(), null));
+    RunDecisions decisions = new RunDecisions(whole.plan());
+    if (decisions.areRepeated(race.result().run(), whole.result().run())
+        && getCertificate().references().stream()
+            .allMatch(
+                run -> decisions.areRepeated(run, references.getResult(run.actorOrder()).run()))) {
+      Judgment unmasked = judge.judgeUnmaskedRun(whole.schedule(), whole.result());
+      if (repeatsProof(unmasked)) {
+        return unmasked;
+      }
+    }
+    return judge.judgeRun(whole.schedule(), whole.result()).judgment();
+  }
+
+  private Certificate getCertificate() {
+    return Objects.requireNonNull(proof.certificate());
   }
 
   /**
@@ -164,49 +190,47 @@ record ReportValidation(
     return plan.isCounted(operation)
         && (operation.kind() == EventKind.CALL
             ? !plan.liveSet().isForwarded(operation)
-            : operation.accesses().isEmpty()
-                || !operation.accesses().stream()
-                    .map(Access::resource)
-                    .allMatch(plan::ignoresOrderOf));
+            : !plan.accessesOnlyInertKeys(operation));
+  }
+
+  /** A service whose stub told the actors apart may have granted a claim in memory. */
+  private boolean mayHoldClaim() {
+    return new DivergentReplies(race.plan(), race.result()).findRoute().isPresent();
   }
 
   /**
    * Throws {@link StateLeakException} if an added service decides by its memory of earlier runs. A
-   * cache only saves reads. A service whose stub told the actors apart may have granted a claim in
-   * memory, which only a fresh process grants anew.
+   * cache only saves reads, and only a fresh process grants a claim anew. If the serial orders
+   * together make the added decisions of the harmful run, each has recurred already.
    */
-  private void checkMemory(RunContext context, Runner runner, ReferenceRuns references)
+  private void checkMemory(
+      RunContext context, Runner runner, ReferenceRuns references, ReproducedRace whole)
       throws IOException {
-    boolean mayHoldClaim = new DivergentReplies(race.plan(), race.result()).findRoute().isPresent();
+    RunDecisions decisions = new RunDecisions(whole.plan());
+    Map<Schedule, RunResult> originals = new LinkedHashMap<>();
     for (List<Integer> order : references.listFullOrders(context.plan())) {
+      originals.put(Schedule.ofReference(order), references.getResult(order));
+    }
+    boolean mayHoldClaim = mayHoldClaim();
+    if (!mayHoldClaim) {
+      List<Run> sliced = new ArrayList<>(getCertificate().references());
+      sliced.add(race.result().run());
+      if (decisions
+          .collectAdded(originals.values().stream().map(RunResult::run).toList(), sliced)
+          .equals(decisions.collectAdded(List.of(whole.result().run()), sliced))) {
+        return;
+      }
+      originals.put(whole.schedule(), whole.result());
+    }
+    for (Map.Entry<Schedule, RunResult> original : originals.entrySet()) {
       if (mayHoldClaim) {
         context.testbed().restartProcesses();
       }
-      Run repetition = runner.execute(Schedule.ofReference(order)).run();
-      if (!describeDecisions(repetition)
-          .equals(describeDecisions(references.getResult(order).run()))) {
-        throw new StateLeakException();
+      RunResult repetition = runner.execute(original.getKey());
+      if (!decisions.areEqual(repetition.run(), original.getValue().run())) {
+        throw runner.explainOmissions(original.getValue(), repetition);
       }
     }
-  }
-
-  /** Describes the writes, the calls other than reads, and the replies to those and to clients. */
-  private Set<List<Object>> describeDecisions(Run run) {
-    return run.steps().stream()
-        .filter(
-            step ->
-                step.event().kind() == EventKind.CALL
-                    ? !Events.isReadingCall(step.event(), race.plan().declarations())
-                    : Events.isWrite(step.event())
-                        || step.execution() == RunStep.Execution.INJECTED)
-        .map(
-            step ->
-                List.<Object>of(
-                    step.stepKey(),
-                    Optional.of(step.event())
-                        .filter(Events::isHttpExchange)
-                        .map(ResponseShapes::describeShape)))
-        .collect(Collectors.toSet());
   }
 
   private static void requireNoDoubt(RunResult result) {

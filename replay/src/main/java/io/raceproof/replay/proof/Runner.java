@@ -4,6 +4,7 @@ import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.run.Perturbation;
 import io.raceproof.replay.plan.ReplayPlan;
+import io.raceproof.replay.schedule.LiveSetGrewException;
 import io.raceproof.replay.schedule.RunContext;
 import io.raceproof.replay.schedule.RunResult;
 import io.raceproof.replay.schedule.Schedule;
@@ -75,13 +76,26 @@ final class Runner {
 
   /**
    * Throws {@link StateLeakException} if warm processes take other steps than in {@code original},
-   * an earlier run of {@code schedule}.
+   * an earlier run of {@code schedule}, or {@link LiveSetGrewException} if they only omit new
+   * {@link LazyLoads}.
    */
   void checkRepeatable(Schedule schedule, RunResult original) throws IOException {
-    if (reuse == ProcessReuse.WARM
-        && !execute(schedule).listOperationKeys().equals(original.listOperationKeys())) {
-      throw new StateLeakException();
+    if (reuse == ProcessReuse.WARM) {
+      RunResult repetition = execute(schedule);
+      if (!repetition.listOperationKeys().equals(original.listOperationKeys())) {
+        throw explainOmissions(original, repetition);
+      }
     }
+  }
+
+  /** Returns the exception for a {@code repetition} that differs from its {@code original}. */
+  RuntimeException explainOmissions(RunResult original, RunResult repetition) {
+    ReplayPlan plan = context.plan();
+    return plan.lazyLoads()
+            .addOmitted(
+                plan, original.operations(), repetition.operations(), context.recordedBuild())
+        ? new LiveSetGrewException()
+        : new StateLeakException();
   }
 
   /**

@@ -103,6 +103,12 @@ final class TrialJudge {
     return judgeSubject(laboratory.addSuspect(schedule, result), schedule, result);
   }
 
+  /** See {@link HarmOracle#withoutNoiseMasks}. A later {@link #judgeRun} shares its experiments. */
+  Judgment judgeUnmaskedRun(Schedule schedule, RunResult result) {
+    results.put(result.run(), result);
+    return oracle.withoutNoiseMasks().judgeRun(laboratory.addSuspect(schedule, result));
+  }
+
   /**
    * As {@link #judgeRun}, but a run that repeats {@code earlier} step for step shares its
    * experiments.

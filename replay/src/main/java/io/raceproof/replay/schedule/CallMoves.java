@@ -169,6 +169,7 @@ final class CallMoves {
     Event call = gate.event();
     RecordedRequest request = RecordedRequest.decode(call.operation().request());
     if (reply.borrowed()
+        && !log.isLazyLoad(call)
         && schedule.mode() == Schedule.Mode.SUSPECT
         && Events.findDependencyKind(call, plan.declarations()) == Dependency.Kind.OPAQUE) {
       doubt =

@@ -1,5 +1,6 @@
 package io.raceproof.replay.schedule;
 
+import io.raceproof.oracle.outcome.Messages;
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
@@ -7,6 +8,7 @@ import io.raceproof.protocol.event.EventId;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.MessageLink;
 import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.protocol.run.RunStep;
 import io.raceproof.replay.plan.Commutativity;
 import io.raceproof.replay.plan.Events;
@@ -56,14 +58,15 @@ record Footprint(int actor, String stepKey, List<Access> accesses, List<Access> 
                 new Footprint(
                     step.actorIndex(),
                     step.stepKey(),
-                    listAccesses(step.event(), completed),
+                    listAccesses(step, completed),
                     StoreDrivers.findStoreDriver(step.event().operation().protocol())
                         .map(driver -> driver.listLatentAccesses(step.event(), completed))
                         .orElse(List.of())))
         .toList();
   }
 
-  private static List<Access> listAccesses(Event operation, List<Event> runEvents) {
+  private static List<Access> listAccesses(RunStep step, List<Event> runEvents) {
+    Event operation = step.event();
     List<Access> accesses = new ArrayList<>(operation.accesses());
 
     // The order in which actors take a library's lock decides that of their other operations on it.
@@ -71,11 +74,24 @@ record Footprint(int actor, String stepKey, List<Access> accesses, List<Access> 
     for (MessageLink message : operation.messages()) {
       if (runEvents.stream()
           .anyMatch(entry -> Events.isDelivery(entry) && Events.shareQueue(operation, entry))) {
-        Resource queue = new Resource("queue", Long.toString(message.orderingKey()), "");
-        accesses.add(Access.of(queue, AccessType.WRITE));
+        accesses.add(Access.of(getQueue(message), AccessType.WRITE));
+      }
+    }
+    if (operation.kind() == EventKind.CALL && step.execution() != RunStep.Execution.LIVE) {
+      RecordedRequest request = RecordedRequest.decode(operation.operation().request());
+      if (Messages.REPLACING_METHODS.contains(request.method())) {
+        // The last such call decides what the third party holds.
+        accesses.add(
+            Access.of(
+                new Resource(operation.operation().target(), request.getPath(), ""),
+                AccessType.WRITE));
       }
     }
     return accesses;
+  }
+
+  static Resource getQueue(MessageLink message) {
+    return new Resource("queue", Long.toString(message.orderingKey()), "");
   }
 
   Footprint omitResources(Predicate<Resource> resourceFilter) {

@@ -7,4 +7,9 @@ public final class LiveSetGrewException extends RuntimeException {
   public LiveSetGrewException(String routeOrKey) {
     super(routeOrKey + " needs a service that was stubbed");
   }
+
+  /** The plan has learned lazy loads, which its earlier runs took for steps. */
+  public LiveSetGrewException() {
+    super("a fresh process loads a value that production had in memory");
+  }
 }

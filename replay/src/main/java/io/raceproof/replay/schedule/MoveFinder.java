@@ -3,6 +3,8 @@ package io.raceproof.replay.schedule;
 import io.raceproof.protocol.clock.StepPath;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventId;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.run.RunStep;
 import io.raceproof.replay.plan.ActorSet;
@@ -46,6 +48,7 @@ final class MoveFinder {
   private final RelayMoves relays;
   private final PauseClock pause;
   private final ConflictInjector conflicts;
+  private final Set<Origin> freshOrigins;
 
   /** The sleeps since the latest completed event, by the next step of their task. */
   private final Map<EventId, Integer> sleepCounts = new HashMap<>();
@@ -60,6 +63,10 @@ final class MoveFinder {
     this.log = log;
     testbed = context.testbed();
     plan = context.plan();
+    freshOrigins =
+        plan.liveSet().getOrigins().stream()
+            .filter(testbed::hasFreshProcess)
+            .collect(Collectors.toSet());
     deliveries = new Deliveries(context, log, schedule);
     timeouts = new RecordedTimeouts(context, log);
     pause = new PauseClock(schedule, log, context.stores());
@@ -118,6 +125,13 @@ final class MoveFinder {
   /** Logs the events that the previous move completed. */
   void collectEvents() {
     List<Event> events = new ArrayList<>(testbed.takeCompletedEvents());
+    events.removeIf(log::isLazyLoad);
+    if (events.stream()
+        .allMatch(
+            event -> event.kind() != EventKind.COMMAND || event.getId().equals(lastReleasedId))) {
+      // A callee and its caller report their ends at once, but a repetition must not differ.
+      events.sort(Comparator.comparingInt(event -> -event.getPath().depth()));
+    }
     // A statement that waited for a lock may report before the commit that released it.
     events.sort(Comparator.comparing(event -> !event.getId().equals(lastReleasedId)));
     for (Event event : events) {
@@ -140,6 +154,10 @@ final class MoveFinder {
             .sorted(
                 Comparator.comparing(this::accessesContestedKey).thenComparing(MoveFinder::getPath))
             .toList();
+    Optional<Move> load = gates.stream().flatMap(gate -> findLazyLoad(gate).stream()).findFirst();
+    if (load.isPresent()) {
+      return List.of(load.get());
+    }
     List<Move> moves = entries.listMoves();
     Set<Move> repetitions = new HashSet<>();
     relays.listMoves().stream().filter(move -> isActive(move.actor())).forEach(moves::add);
@@ -204,6 +222,25 @@ final class MoveFinder {
         ? SerialLoops.resumeLoops(
             moves, repetitions, schedule.actorOrder(), actor -> log.countOperations(actor) > 0)
         : moves;
+  }
+
+  /** See {@link LazyLoads}. A warm process that loads again may react to the schedule. */
+  private Optional<Move> findLazyLoad(Gate gate) {
+    if (gate instanceof Gate.Command command && markLazyLoad(command.event())) {
+      return Optional.of(
+          new Move(RunStep.SHARED_ACTOR, Move.Readiness.READY, () -> releaseCommand(command)));
+    }
+    return gate instanceof Gate.Call call && markLazyLoad(call.event())
+        ? Optional.of(
+            new Move(RunStep.SHARED_ACTOR, Move.Readiness.READY, calls.createMove(call).action()))
+        : Optional.empty();
+  }
+
+  private boolean markLazyLoad(Event operation) {
+    if (freshOrigins.contains(operation.origin()) && plan.lazyLoads().contains(operation)) {
+      log.addLazyLoad(operation);
+    }
+    return log.isLazyLoad(operation);
   }
 
   private Move createTimeoutMove(Gate.Timer timer) {

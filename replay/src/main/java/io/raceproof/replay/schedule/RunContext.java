@@ -7,9 +7,11 @@ import io.raceproof.replay.plan.OutsideOrder;
 import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.stub.RepeatedKeys;
 import io.raceproof.sandbox.testbed.Testbed;
+import io.raceproof.stores.api.Checkpoint;
 import io.raceproof.stores.api.Seed;
 import io.raceproof.stores.api.StoreSet;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What all runs of one plan share.
@@ -125,6 +127,11 @@ public record RunContext(
             "point services." + origin.service() + ".command or image at the deployed build");
       }
     }
+  }
+
+  /** See {@link RunResult#checkpoint}. */
+  @Nullable Checkpoint createCheckpoint(Schedule schedule) throws IOException {
+    return schedule.alteredInputs() ? null : stores.createCheckpoint();
   }
 
   /** Starts the plan's stores and processes. */

@@ -9,6 +9,7 @@ import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.run.RunStep;
 import io.raceproof.replay.plan.ActorSet;
 import io.raceproof.replay.plan.Events;
+import io.raceproof.replay.plan.LazyLoads;
 import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.sandbox.testbed.Gate;
 import io.raceproof.stores.api.UnknownRead;
@@ -38,6 +39,9 @@ final class RunLog {
   private final Map<String, Event> waitingCalls = new HashMap<>();
   private ActorSet actors;
   private List<UnknownRead> unknownReads = List.of();
+
+  /** The operations that ran as part of their process's start, and are no steps. */
+  private final Set<EventId> lazyLoadIds = new HashSet<>();
 
   RunLog(ReplayPlan plan, Counterparts counterparts) {
     this.plan = plan;
@@ -106,6 +110,9 @@ final class RunLog {
   }
 
   void addRelease(Event event, RunStep.Execution execution) {
+    if (isLazyLoad(event)) {
+      return;
+    }
     int actor = findActor(event);
     RunStep step = new RunStep(actor, keys.takeKey(actor, event), event, execution);
     releasedSteps.put(event.getId(), step);
@@ -117,6 +124,16 @@ final class RunLog {
         && counterparts.findRecorded(step.stepKey()).isEmpty()) {
       actors = branches.withExtraStep(event);
     }
+  }
+
+  void addLazyLoad(Event operation) {
+    lazyLoadIds.add(operation.getId());
+  }
+
+  /** Whether {@code event} is a lazy load, or its callee causes it. */
+  boolean isLazyLoad(Event event) {
+    return lazyLoadIds.stream()
+        .anyMatch(id -> id.equals(event.getId()) || LazyLoads.isInside(event, id));
   }
 
   RunStep addCompletion(Event event) {

@@ -6,6 +6,7 @@ import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.run.Run;
 import io.raceproof.protocol.run.RunStep;
 import io.raceproof.protocol.run.StoreState;
+import io.raceproof.stores.api.Checkpoint;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param feasible false if a suspect run could only end by breaking the outside order
  * @param prefixes for a serial order without a doubt, the runs of its first actors that {@link
  *     SerialPrefixes} could derive
+ * @param checkpoint restores the final state; null for an experiment, whose subject has its own
  */
 public record RunResult(
     Run run,
@@ -31,7 +33,8 @@ public record RunResult(
     List<OrderWait> orderWaits,
     boolean feasible,
     ComparedValues comparedValues,
-    List<RunResult> prefixes) {
+    List<RunResult> prefixes,
+    @Nullable Checkpoint checkpoint) {
   /** Whether one of this run's prefixes has the actors and operations of {@code shorter}. */
   public boolean startsWith(RunResult shorter) {
     return prefixes.stream()

@@ -1,6 +1,8 @@
 package io.raceproof.replay.schedule;
 
+import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.run.RunStep;
 import io.raceproof.replay.plan.Events;
 import io.raceproof.replay.plan.ReplayPlan;
@@ -143,12 +145,39 @@ public final class ScheduleSearch {
   }
 
   private void addFootprints(RunResult result) {
+    Set<Resource> inertQueues = collectInertQueues(result);
     List<Footprint> footprints =
         Footprint.listAll(result).stream()
             .map(footprint -> footprint.omitResources(plan::ignoresOrderOf))
+            .map(footprint -> footprint.omitResources(inertQueues::contains))
             .toList();
     runs.add(footprints);
     addInterleaving(footprints);
+  }
+
+  /** The order of a queue is irrelevant if its consumers have only used inert keys. */
+  private Set<Resource> collectInertQueues(RunResult result) {
+    Set<Resource> inertQueues = new HashSet<>();
+    Set<Resource> otherQueues = new HashSet<>();
+    for (Event delivery : result.run().streamEvents().filter(Events::isDelivery).toList()) {
+      List<Event> operations =
+          result
+              .run()
+              .streamEvents()
+              .filter(event -> event.position().traceId() == delivery.position().traceId())
+              .filter(event -> event.kind() == EventKind.COMMAND || event.kind() == EventKind.CALL)
+              .toList();
+      boolean inert =
+          !operations.isEmpty()
+              && operations.stream()
+                  .allMatch(
+                      event -> event.messages().isEmpty() && plan.accessesOnlyInertKeys(event));
+      delivery.messages().stream()
+          .map(Footprint::getQueue)
+          .forEach((inert ? inertQueues : otherQueues)::add);
+    }
+    inertQueues.removeAll(otherQueues);
+    return inertQueues;
   }
 
   private void addInterleaving(List<Footprint> footprints) {

@@ -1,5 +1,7 @@
 package io.raceproof.replay.schedule;
 
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.finding.Verdict;
@@ -8,8 +10,10 @@ import io.raceproof.protocol.run.Run;
 import io.raceproof.protocol.run.RunStep;
 import io.raceproof.protocol.run.StoreState;
 import io.raceproof.protocol.witness.OperationQuery;
+import io.raceproof.replay.plan.Events;
 import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.stores.api.Placeholder;
+import io.raceproof.stores.api.StoreSet;
 import io.raceproof.stores.api.UnknownRead;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -179,10 +183,7 @@ public final class Scheduler {
         }
         finder.collectEvents();
         if (captureStates) {
-          states.addAll(
-              Collections.nCopies(
-                  log.getCompletedSteps().size() - states.size(),
-                  context.stores().snapshotState()));
+          captureStates(context.stores(), log.getCompletedSteps(), states);
         }
       }
       log.replaceEvents(
@@ -215,10 +216,31 @@ public final class Scheduler {
           orderWaits,
           finder.isFeasible(),
           ComparedValues.of(context.testbed().listComparisons()),
-          doubt == null && !blocked ? prefixes.listResults() : List.of());
+          doubt == null && !blocked ? prefixes.listResults() : List.of(),
+          context.createCheckpoint(schedule));
     } finally {
       context.testbed().endRun();
     }
+  }
+
+  /** Adds to {@code states} one for each further step. Only a write or a message changes it. */
+  private static void captureStates(StoreSet stores, List<RunStep> steps, List<StoreState> states)
+      throws IOException {
+    List<RunStep> added = steps.subList(states.size(), steps.size());
+    boolean changed =
+        states.isEmpty()
+            || added.stream()
+                .map(RunStep::event)
+                .anyMatch(event -> Events.isDelivery(event) || mayChangeStore(event));
+    states.addAll(
+        Collections.nCopies(
+            added.size(), changed ? stores.snapshotState() : states.get(states.size() - 1)));
+  }
+
+  /** A commit has no accesses. */
+  private static boolean mayChangeStore(Event event) {
+    return event.kind() == EventKind.COMMAND
+        && (event.accesses().isEmpty() || Events.isWrite(event) || Events.isPublish(event));
   }
 
   /**

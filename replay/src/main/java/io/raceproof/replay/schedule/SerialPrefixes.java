@@ -19,6 +19,7 @@ import java.util.stream.Stream;
  */
 final class SerialPrefixes {
   private final RunContext context;
+  private final Schedule schedule;
   private final List<Integer> order;
   private final RunLog log;
   private final List<RunResult> prefixes = new ArrayList<>();
@@ -27,6 +28,7 @@ final class SerialPrefixes {
   SerialPrefixes(RunContext context, Schedule schedule, RunLog log) {
     this.context = context;
     this.log = log;
+    this.schedule = schedule;
     order = schedule.actorOrder();
     // In a rerun, a later actor's write can explain an earlier actor's read of a new key.
     capturing =
@@ -91,6 +93,7 @@ final class SerialPrefixes {
         List.of(),
         /* feasible= */ true,
         ComparedValues.of(context.testbed().listComparisons()),
-        List.copyOf(prefixes));
+        List.copyOf(prefixes),
+        context.createCheckpoint(schedule));
   }
 }

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.oracle.experiment.Probe;
 import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.CodeFrame;
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.Site;
 import io.raceproof.protocol.run.Run;
 import io.raceproof.protocol.run.RunStep;
 import io.raceproof.protocol.run.StoreState;
@@ -37,6 +39,30 @@ class ProbePathsTest {
 
     paths.addRun(PROBE, CACHE_HIT);
     assertThat(paths.isTrusted(PROBE, CACHE_HIT, List.of(READ))).isTrue();
+  }
+
+  @Test
+  void trustsThePathOfAnActorThatFollowedAnother() {
+    Event write =
+        new Event(
+            READ.kind(),
+            READ.origin(),
+            Site.of(
+                "shop", "POST /pay", List.of(new CodeFrame("Shop", "storePrice", "Shop.java", 7))),
+            READ.position(),
+            READ.task(),
+            READ.operation(),
+            List.of(),
+            List.of());
+    RunStep first = new RunStep(0, "0 read#0", READ, RunStep.Execution.LIVE);
+    RunStep second = new RunStep(1, "1 read#0", READ, RunStep.Execution.LIVE);
+
+    paths.addActors(createRun(List.of(first)).orElseThrow());
+    assertThat(paths.isTrusted(PROBE, CACHE_MISS, List.of(READ, write))).isFalse();
+
+    paths.addActors(createRun(List.of(first, second)).orElseThrow());
+    assertThat(paths.isTrusted(PROBE, CACHE_MISS, List.of(READ, write))).isTrue();
+    assertThat(paths.isTrusted(PROBE, CACHE_HIT, List.of(READ, write))).isFalse();
   }
 
   @Test

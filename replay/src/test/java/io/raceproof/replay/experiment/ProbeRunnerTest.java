@@ -66,7 +66,8 @@ class ProbeRunnerTest {
         List.of(),
         /* feasible= */ true,
         ComparedValues.of(List.of()),
-        List.of());
+        List.of(),
+        /* checkpoint= */ null);
   }
 
   private static TraceBuilder createReader(long traceId) {

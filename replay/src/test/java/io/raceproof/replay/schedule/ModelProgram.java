@@ -124,7 +124,8 @@ record ModelProgram(List<List<Instruction>> actors) {
                 orderWaits,
                 true,
                 ComparedValues.of(List.of()),
-                List.of()),
+                List.of(),
+                /* checkpoint= */ null),
             machine.getOutcome());
       }
       int actor = move.get().actor();

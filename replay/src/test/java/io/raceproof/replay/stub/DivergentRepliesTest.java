@@ -96,7 +96,8 @@ class DivergentRepliesTest {
             List.of(),
             /* feasible= */ true,
             ComparedValues.of(comparisons),
-            List.of());
+            List.of(),
+            /* checkpoint= */ null);
     return new DivergentReplies(plan, result).findRoute();
   }
 

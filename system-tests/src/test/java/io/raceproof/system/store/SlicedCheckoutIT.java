@@ -132,6 +132,18 @@ class SlicedCheckoutIT extends ServiceFixture {
     awaitWhileRunning().until(() -> listKeys(saveFindings(), "confirmed").contains("taxed"));
   }
 
+  /** The sibling's warm-up caches a default, which would hide the read that a rerun needs. */
+  @Test
+  void validationRestartsASiblingThatRemembersItsWarmUp() throws IOException {
+    Path configuration = startShop(catalog -> {});
+    sendOrder(URI.create("http://127.0.0.1:" + (servicePort + 1) + "/rated/rate/1"), 0).join();
+    raceUntil("rated", 30, 30, 70);
+
+    awaitWhileRunning().until(() -> listKeys(saveFindings(), "confirmed").contains("rated"));
+
+    assertThat(rerunReport("rated", configuration)).isEqualTo(1);
+  }
+
   @Test
   void sliceClearsNoHarmInTheCodeThatItOmits() throws IOException {
     startShop(catalog -> {});
