@@ -137,9 +137,7 @@ public record CheckoutShop(RedisClient redis, HttpClient client, int firstPort, 
               ? DONE
               : SOLD_OUT;
       case "tax" -> SETTINGS.computeIfAbsent("tax-rate", redis::get);
-      case "rate" ->
-          SETTINGS.computeIfAbsent(
-              "rate", name -> Objects.requireNonNullElse(redis.get("tax-rate"), "0"));
+      case "rate" -> storeRate(order);
       case "admit" -> admitOnce(order);
       case "enter" -> enterTurn();
       case "leave" -> leaveTurn();
@@ -231,6 +229,14 @@ public record CheckoutShop(RedisClient redis, HttpClient client, int firstPort, 
     }
     String status = callService("turns", "rank", order).equals(DONE) ? "confirmed" : "rejected";
     redis.set(order.getKey("-status-" + order.amount), status);
+    return DONE;
+  }
+
+  private String storeRate(Order order) {
+    redis.set(
+        order.getKey("-rate"),
+        SETTINGS.computeIfAbsent(
+            "rate", name -> Objects.requireNonNullElse(redis.get("tax-rate"), "0")));
     return DONE;
   }
 

@@ -34,7 +34,8 @@ public final class LazyLoads {
    * Adds the operations of {@code first} that its {@code repetition} omits, if those are all loads
    * that the actors did not make in production. Returns whether that added any.
    *
-   * @param recordedBuild if false, a load may be new code, unless a borrowed event shows it
+   * @param recordedBuild if false, a call other than a read may be a fix, unless a borrowed event
+   *     shows it
    */
   public boolean addOmitted(
       ReplayPlan plan, List<RunStep> first, List<RunStep> repetition, boolean recordedBuild) {
@@ -42,7 +43,11 @@ public final class LazyLoads {
         repetition.stream().map(RunStep::stepKey).collect(Collectors.toSet());
     List<RunStep> omitted =
         first.stream().filter(step -> !repeatedKeys.contains(step.stepKey())).toList();
-    Set<String> actorTargets = collectTargets(plan.eventsByActor().stream().flatMap(List::stream));
+    Set<String> actorTargets =
+        collectTargets(
+            Stream.concat(
+                plan.eventsByActor().stream().flatMap(List::stream),
+                repetition.stream().map(RunStep::event)));
     Set<String> recordedTargets = collectTargets(plan.recording().streamEvents());
     List<Event> loads =
         omitted.stream()
@@ -58,7 +63,13 @@ public final class LazyLoads {
                         && repeatsRecording(plan, step.actorIndex(), repetition))
         && loads.stream()
             .allMatch(
-                load -> isLoadOf(load, target -> recordedBuild || recordedTargets.contains(target)))
+                load ->
+                    isLoadOf(
+                        load,
+                        target ->
+                            recordedBuild
+                                || isRead(load, plan)
+                                || recordedTargets.contains(target)))
         && targets.addAll(collectTargets(loads.stream()));
   }
 
@@ -81,6 +92,10 @@ public final class LazyLoads {
             .filter(event -> event.kind() == EventKind.CALL || Events.isWrite(event))
             .filter(event -> plan.liveSet().contains(event) && plan.isCounted(event))
             .allMatch(event -> sites.contains(event.site()));
+  }
+
+  private static boolean isRead(Event load, ReplayPlan plan) {
+    return load.kind() == EventKind.COMMAND || Events.isReadingCall(load, plan.declarations());
   }
 
   private static boolean isEffect(Event operation, ReplayPlan plan) {

@@ -43,7 +43,8 @@ class LazyLoadsTest {
   }
 
   @Test
-  void learnsNoCallThatANewBuildMayHaveAdded() {
+  void learnsOnlyReadsFromANewBuild() {
+    assertThat(addOmitted(createAccess(AccessType.READ, "rate"), recordedPath, false)).isTrue();
     assertThat(addOmitted(TOKEN_CALL, recordedPath, /* recordedBuild= */ false)).isFalse();
   }
 
