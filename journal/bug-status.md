@@ -334,7 +334,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | newcomer-5 | A lost update of a reserved count is only an anomaly when it oversells | Open | `open/newcomer/scarce-stock` | |
 | newcomer-6 | A replay that times out refers to a log that says nothing about it | Open | `open/newcomer/timeout-remedy` | |
 | newcomer-7 | After a fix, an old candidate's reason blames a lock in production | Fixed | `ReplacedBuildsTest`, `finds/newcomer/retry-after-fix` | [retry-blames-a-lock](bugs/retry-blames-a-lock.md) |
-| newcomer-8 | A lazily cached token costs a process start for each run, so the replay times out | Open | `open/newcomer/cached-token` | |
+| newcomer-8 | A lazily cached token costs a process start for each run, so the replay times out | Fixed | `LazyLoadsTest`, `finds/newcomer/cached-token` | [lazy-load-restarts-every-run](bugs/lazy-load-restarts-every-run.md) |
 | ui-1 | Deciding an anomaly with two outcomes shows a blank form, and Undo misses one decision | Open | None | |
 | ui-2 | A stale page overwrites a decision | Fixed | `DecisionRoutesTest.outdatedPageDoesNotReplaceADecision` | [repeated-command](bugs/repeated-command.md) |
 | ui-3 | "List all" keeps an invisible filter | Open | None | |
