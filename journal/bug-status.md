@@ -311,16 +311,16 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | rollout-3 | A running canary's report becomes `fixed` | Fixed | `RerunBuildsTest`, `CatalogImagesTest`, `finds/rollout/caller-deploy`, `finds/rollout/new-worker`, `finds/rollout/cluster-restart` | [rerun-on-another-build](bugs/rerun-on-another-build.md) |
 | rollout-4 | Reports are rerun on `latest` while a service has no instance | Fixed | `RerunBuildsTest`, `finds/rollout/stopped-service`, `finds/rollout/stale-latest` | [rerun-on-another-build](bugs/rerun-on-another-build.md) |
 | rollout-5 | After `catalog import`, a lock named after its pod counts as a fix | Fixed | `ServiceSettingsTest`, `InstanceIdentityTest`, `finds/rollout/pod-name-option`, `finds/rollout/pod-index` | [shared-clock-and-pod-name](bugs/shared-clock-and-pod-name.md) |
-| rollout-6 | Under the chart, `databases` cannot name a file beside the configuration | Open | `open/rollout/chart-schema` | |
+| rollout-6 | Under the chart, `databases` cannot name a file beside the configuration | Fixed | `PrivateScriptsTest`, `finds/rollout/chart-schema` | [schema-under-run](bugs/schema-under-run.md) |
 | rollout-7 | Under a moved tag, a report is `fixed` and posted again after each loss | Fixed | `RerunBuildsTest`, `finds/rollout/moved-tag` | [rerun-on-another-build](bugs/rerun-on-another-build.md) |
 | rollout-8 | A registry's identity token is logged | Fixed | `RegistryRepositoryTest`, `finds/rollout/identity-token` | [registry-logins-and-mounted-secrets](bugs/registry-logins-and-mounted-secrets.md) |
 | rollout-9 | A sandbox can read a registry login that is created after the worker's start | Open | None; `finds/rollout/late-login` passes | Hidden from the sandbox's next job on (`SandboxIT`, [registry-logins-and-mounted-secrets](bugs/registry-logins-and-mounted-secrets.md)), and readable until then |
 | rollout-10 | A mounted Secret of several lines is not masked | Fixed | `SecretMaskTest`, `finds/rollout/secret-file` | [registry-logins-and-mounted-secrets](bugs/registry-logins-and-mounted-secrets.md) |
 | rollout-11 | A canary's race is replayed on another image | Fixed | `RerunBuildsTest`, `CatalogImagesTest`, `finds/rollout/retried-canary`, `finds/rollout/moved-canary-tag` | [rerun-on-another-build](bugs/rerun-on-another-build.md) |
 | rollout-12 | `replay --recorded` runs another build and exits 0 | Fixed | `BuildSelectorTest`, `RerunIT`, `finds/rollout/recorded-jar` | [rerun-on-another-build](bugs/rerun-on-another-build.md) |
-| rollout-13 | `catalog import` drops parts of manifests without a warning | Open | `open/rollout/binary-data`, `open/rollout/script-mode`, `open/rollout/resource-field`, `open/rollout/mounted-directory` | |
-| rollout-14 | The image cache exceeds `--image-cache-mib` | Open | `open/rollout/interrupted-pull`, `open/rollout/pull-burst` | |
-| rollout-15 | Of a pull secret's logins for one host, only the first is used | Open | `open/rollout/scoped-logins` | |
+| rollout-13 | `catalog import` drops parts of manifests without a warning | Fixed | `CatalogFilesTest`, `ContainerTest`, `finds/rollout/binary-data`, `finds/rollout/script-mode`, `finds/rollout/resource-field`, `finds/rollout/mounted-directory` | [import-drops-mounts](bugs/import-drops-mounts.md) |
+| rollout-14 | The image cache exceeds `--image-cache-mib` | Fixed | `ImageCacheTest`, `finds/rollout/interrupted-pull`, `finds/rollout/pull-burst` | [image-cache-over-its-limit](bugs/image-cache-over-its-limit.md) |
+| rollout-15 | Of a pull secret's logins for one host, only the first is used | Fixed | `RegistryRepositoryTest`, `finds/rollout/scoped-logins` | [scoped-registry-logins](bugs/scoped-registry-logins.md) |
 | incidents-1 | A correct cache of a third party's id is reported as an oversell | Fixed | `RefusalByBranchTest`, `finds/incidents/s96` | [refusal-guessed-from-text](bugs/refusal-guessed-from-text.md) |
 | incidents-2 | A charge without an order, after an unawaited write, is `refuted` | Open | `open/incidents/r47` | |
 | incidents-3 | A logout by two concurrent token refreshes is `refuted` | Open | None; `finds/incidents/r48` passes | An anomaly for the statuses 401, 403, 404 and 410 (`ShownHarmTest`, [spurious-rejection](bugs/spurious-rejection.md)). Still cleared with any other |
@@ -372,13 +372,13 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | operations-2 | A double charge is never replayed after minutes of refunded ones | Fixed | `RecheckTest`, `finds/operator/charge-after-refunded-charges` | [backoff-after-refunds](bugs/backoff-after-refunds.md) |
 | operations-3 | Accepting a duplicate at one third party silences double charges at another | Fixed | `OutcomeTargetTest`, `finds/operator/decision-covers-other-host` | [decision-covers-another-host](bugs/decision-covers-another-host.md) |
 | operations-4 | A backup that a snapshot has overtaken cannot be restored | Fixed | `LogGapTest`, `finds/operator/backup-during-snapshot` | [backup-gap](bugs/backup-gap.md) |
-| operations-5 | A backup from before a controller's replacement does not start | Open | `open/operator/restore-after-replacement`, `open/operator/restore-after-one-replacement` | [restore-with-replaced-voters](bugs/restore-with-replaced-voters.md) |
-| operations-6 | One slow layer download stops a worker's replays | Open | `open/operator/slow-layer` | [slow-layer-blocks-slots](bugs/slow-layer-blocks-slots.md) |
+| operations-5 | A backup from before a controller's replacement does not start | Open | `open/operator/restore-after-replacement`, `open/operator/restore-after-one-replacement` | [restore-with-replaced-voters](bugs/restore-with-replaced-voters.md). It starts after `nodes recover` (`RestoreTest`) |
+| operations-6 | One slow layer download stops a worker's replays | Fixed | `RegistryRepositoryTest`, `finds/operator/slow-layer` | [slow-layer-blocks-slots](bugs/slow-layer-blocks-slots.md) |
 | operations-7 | An accepted report of `3e4ec1ee` is `confirmed` and posted again | Fixed | `Format4UpgradeTest`, `finds/operator/upgrade-then-decision` | [decision-on-an-old-report](bugs/decision-on-an-old-report.md) |
 | operations-8 | With a draining collector, one crash stops all ingestion | Open | `open/operator/crash-beside-drained`, `open/operator/drain-without-peer` | [crash-beside-a-drain](bugs/crash-beside-a-drain.md) |
 | operations-9 | A restore brings back ended emitters, which block reports | Open | `open/operator/restore-after-deploy` | [restore-revives-emitters](bugs/restore-revives-emitters.md) |
 | operations-10 | A delayed `drain` undoes a later `undrain` | Fixed | `MembershipTest`, `finds/operator/repeated-drain` | [repeated-command](bugs/repeated-command.md) |
-| operations-11 | One invalid `include` file keeps any node from restarting | Open | `open/operator/restart-with-invalid-include` | [invalid-include-blocks-restarts](bugs/invalid-include-blocks-restarts.md) |
+| operations-11 | One invalid `include` file keeps any node from restarting | Fixed | `ConfigurationParserTest`, `finds/operator/restart-with-invalid-include` | [invalid-include-blocks-restarts](bugs/invalid-include-blocks-restarts.md) |
 | overload-2 | A worker's pause leaves a real double charge `inconclusive` for good | Fixed | `SandboxFailureIT.jobThatTimesOutDuringAPauseGetsNoVerdict`, `finds/history/paused-validation`, `finds/history/paused-worker` | [paused-worker](bugs/paused-worker.md) |
 | overload-4 | A race that is replayed while two collectors are down stays an anomaly after they return | Fixed | `ReplacedCollectorTest`, `finds/history/two-absent-collectors` | [replaced-collector-blocked-replays](bugs/replaced-collector-blocked-replays.md) |
 | overload-5 | After one collector's loss, a hot row that fits the heap is evicted | Open | `open/history/hot-row-takeover` | |
@@ -416,8 +416,8 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | fixes-21 | An unprobed Redis key counts as persistent if only another service sets its expiry | Open | None | [failed-experiment-means-no](bugs/failed-experiment-means-no.md) |
 | fixes-22 | A job whose work list comes from a stub is trusted to repair again | Open | None | [repair-that-never-happens](bugs/repair-that-never-happens.md) |
 | fixes-23 | An invariant on a counter that no request reads is `inconclusive` | Open | None | [placeholder-counter](bugs/placeholder-counter.md) |
-| fixes-24 | A rerun misses a test of a minimized word by a prefix, a regular expression, a library or a large map | Open | None | [token-guesses](token-guesses.md) |
-| fixes-25 | An idempotency key that holds the hour or the day counts as a fix | Open | None | [shared-clock-and-pod-name](bugs/shared-clock-and-pod-name.md) |
+| fixes-24 | A rerun misses a test of a minimized word by a library or a large map | Open | None | [token-guesses](token-guesses.md). Fixed for a prefix, a suffix and a regular expression's literals (`RerunIT`) |
+| fixes-25 | An idempotency key that holds the month or a local day counts as a fix | Open | None | [shared-clock-and-pod-name](bugs/shared-clock-and-pod-name.md). Fixed for the hour and the UTC day (`RerunIT`) |
 | fixes-26 | A rerun misjudges a fix if a custom Kafka partitioner ignores keys | Open | None | [rerun-on-another-build](bugs/rerun-on-another-build.md) |
 | fixes-27 | A report reruns only one occurrence of each variant | Open | None | [first-proof-is-kept](bugs/first-proof-is-kept.md) |
 | fixes-28 | The rerun of an older bundle without its callers misses a check that moves into them | Open | None | [rerun-of-a-slice](bugs/rerun-of-a-slice.md) |

@@ -3,5 +3,7 @@
 - **Found by:** a model tester, in `16e159c7` (operations-11 in [the list](../bug-status.md)).
 - **How it showed:** One team's file got a typing error. The running nodes kept the previous configuration, but a node that crashed exited 2 at its next start.
 - **Cause, from reading:** `ConfigurationSource` throws at a start, and the last valid configuration is not stored.
-- **Fix:** none yet.
-- **Case:** `open/operator/restart-with-invalid-include`.
+- **Fix:** A node keeps its last valid configuration in its data directory, and starts with that and the usual alert if the same main file is invalid.
+- **Not chosen:** Skipping the invalid file, which would lift its suppressions and decisions.
+- **Cost:** The data directory has a private copy of the configuration's secrets. A node with an empty data directory, such as a new worker's pod, still exits.
+- **Tests:** `ConfigurationParserTest`, `finds/operator/restart-with-invalid-include`.

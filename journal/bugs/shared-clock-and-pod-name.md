@@ -8,3 +8,5 @@
 - **Rejected:** The start of a day would expose coarser keys, but would also expire recorded sessions and offers.
 - **Cost:** Two more runs in each harmless rerun, and a second search if they differ. An imported entry has another `POD_NAME`.
 - **Tests:** `RerunIT` with `lock-of-second`, `ServiceSettingsTest`, `InstanceIdentityTest`, `CatalogFilesTest`.
+- **Longer periods:** A key that holds the hour or the day still passed. The rerun now also tries the start of the recorded hour and of its UTC day. It moves the clocks back, so that no recorded deadline has passed.
+  That costs three more runs, and up to two more searches if a call or key depends on the clock. The day of another time zone, and a month, remain.

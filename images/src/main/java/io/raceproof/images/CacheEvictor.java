@@ -28,14 +28,13 @@ final class CacheEvictor {
   /** Covers the time between a sandbox's request for an image and its lock. */
   static final Duration MIN_RETENTION = Duration.ofMinutes(1);
 
-  /** Another process may be filling a younger staging directory. */
-  private static final Duration STAGING_RETENTION = Duration.ofHours(1);
-
   private final Path directory;
+  private final StagingArea stagingArea;
   private final Clock clock;
   private final Map<Path, Long> layerSizes = new HashMap<>();
 
-  CacheEvictor(Path directory, Clock clock) {
+  CacheEvictor(Path directory, StagingArea stagingArea, Clock clock) {
+    this.stagingArea = stagingArea;
     this.directory = directory;
     this.clock = clock;
   }
@@ -88,14 +87,6 @@ final class CacheEvictor {
     }
   }
 
-  void deleteAbandonedStaging() throws IOException {
-    for (Path staging : listByAge("staging")) {
-      if (isOlderThan(staging, STAGING_RETENTION)) {
-        Directories.deleteTree(staging);
-      }
-    }
-  }
-
   private void deleteUnusedLayers() throws IOException {
     Set<String> usedLayers = new HashSet<>();
     for (Path image : listByAge("roots")) {
@@ -110,7 +101,7 @@ final class CacheEvictor {
   }
 
   private void deleteAtomically(Path tree) throws IOException {
-    Path staging = Files.createTempDirectory(directory.resolve("staging"), "");
+    Path staging = stagingArea.createDirectory();
     Files.move(tree, staging.resolve("evicted"), StandardCopyOption.ATOMIC_MOVE);
     Directories.deleteTree(staging);
   }

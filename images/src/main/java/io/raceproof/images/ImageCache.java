@@ -2,6 +2,7 @@ package io.raceproof.images;
 
 import com.google.common.hash.Hashing;
 import com.google.common.util.concurrent.Striped;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.raceproof.protocol.image.ImageName;
 import io.raceproof.protocol.image.UnpackedImage;
 import io.raceproof.protocol.io.Directories;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Clock;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
@@ -35,12 +37,15 @@ final class ImageCache {
   static final String USAGE_FILE_NAME = "usage.json";
   private static final String CONFIGURATION_FILE_NAME = "config.json";
   private static final int MAX_INDEX_DEPTH = 4;
+  private static final Duration EVICTION_TIMEOUT = Duration.ofSeconds(10);
 
   private final Path directory;
   private final long maxBytes;
   private final Path dockerConfigFile;
   private final Clock clock;
+  private final StagingArea stagingArea;
   private final CacheEvictor evictor;
+  private final BackgroundPulls pulls = new BackgroundPulls();
   private final Striped<Lock> imageLocks = Striped.lazyWeakLock(1024);
   private final Striped<Lock> layerLocks = Striped.lazyWeakLock(1024);
 
@@ -48,6 +53,7 @@ final class ImageCache {
   private final ReadWriteLock evictionLock = new ReentrantReadWriteLock();
 
   private boolean prepared;
+  private volatile boolean overLimit;
 
   /** What an image takes: its layers' directory names, and {@code byteCount} of its own. */
   record Usage(List<String> layers, long byteCount) {}
@@ -62,7 +68,8 @@ final class ImageCache {
     this.maxBytes = maxBytes;
     this.dockerConfigFile = dockerConfigFile;
     this.clock = clock;
-    evictor = new CacheEvictor(directory, clock);
+    stagingArea = new StagingArea(directory.resolve("staging"), clock);
+    evictor = new CacheEvictor(directory, stagingArea, clock);
   }
 
   static ImageException createSizeError() {
@@ -88,17 +95,33 @@ final class ImageCache {
     String key = Hashing.sha256().hashString(name.toString(), StandardCharsets.UTF_8).toString();
     Path imageDirectory = directory.resolve("roots").resolve(key);
     if (!evictor.markUsed(imageDirectory)) {
-      evictionLock.readLock().lock();
-      try {
-        createOnce(imageDirectory, imageLocks, staging -> pullImage(name, staging));
-        evictor.markUsed(imageDirectory);
-      } finally {
-        evictionLock.readLock().unlock();
-        enforceLimit();
-      }
+      pulls.awaitPull(name, () -> addImage(name, imageDirectory));
     }
     return ImageConfiguration.read(imageDirectory.resolve(CONFIGURATION_FILE_NAME))
         .toImage(name.qualifier(), imageDirectory);
+  }
+
+  /** A longer pull goes on, but {@link #obtainImage} throws until it has finished. */
+  void setPullTimeout(Duration timeout) {
+    pulls.setTimeout(timeout);
+  }
+
+  private boolean addImage(ImageName name, Path imageDirectory) throws IOException {
+    evictionLock.readLock().lock();
+    try {
+      createOnce(imageDirectory, imageLocks, staging -> pullImage(name, staging));
+      return evictor.markUsed(imageDirectory);
+    } finally {
+      evictionLock.readLock().unlock();
+      enforceLimit();
+    }
+  }
+
+  /** Repeats an eviction that left the cache over its limit, or that a pull prevented. */
+  void resumeEviction() throws IOException {
+    if (overLimit) {
+      enforceLimit();
+    }
   }
 
   boolean isHalfFull() throws IOException {
@@ -108,8 +131,10 @@ final class ImageCache {
 
   void enforceLimit() throws IOException {
     prepareDirectory();
-    if (evictor.measureBytes() > maxBytes) {
-      evictionLock.writeLock().lock();
+    overLimit = evictor.measureBytes() > maxBytes;
+    // A waiting eviction delays every new pull, so it gives up behind a slow one.
+    if (overLimit
+        && Uninterruptibles.tryLockUninterruptibly(evictionLock.writeLock(), EVICTION_TIMEOUT)) {
       try {
         evictor.evictImages(maxBytes);
       } finally {
@@ -132,7 +157,7 @@ final class ImageCache {
       Files.createDirectories(directory.resolve(name));
     }
     PrivateFiles.writeFile(bootFile, bootId.getBytes(StandardCharsets.UTF_8));
-    evictor.deleteAbandonedStaging();
+    stagingArea.deleteAbandoned();
     prepared = true;
   }
 
@@ -202,7 +227,7 @@ final class ImageCache {
       if (Files.exists(target)) {
         return;
       }
-      Path staging = Files.createTempDirectory(directory.resolve("staging"), "");
+      Path staging = stagingArea.createDirectory();
       try {
         writer.writeDirectory(staging);
         Files.setLastModifiedTime(staging, FileTime.from(clock.instant()));

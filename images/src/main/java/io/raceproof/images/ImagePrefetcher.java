@@ -33,6 +33,10 @@ public final class ImagePrefetcher {
 
   private static final Duration MIN_TAG_INTERVAL = Duration.ofSeconds(5);
   private static final Duration PULL_RETRY_INTERVAL = Duration.ofSeconds(30);
+
+  /** A job that waits for an image holds a slot, which another service's job could use. */
+  private static final Duration PULL_TIMEOUT = Duration.ofSeconds(60);
+
   private static final Logger LOG = LoggerFactory.getLogger(ImagePrefetcher.class);
 
   private final CatalogImages images;
@@ -59,6 +63,7 @@ public final class ImagePrefetcher {
     this.catalog = catalog;
     this.clock = clock;
     images.clearLiveBuilds();
+    images.getCache().setPullTimeout(PULL_TIMEOUT);
   }
 
   /**
@@ -106,6 +111,7 @@ public final class ImagePrefetcher {
 
   /** Pulls the images of the builds that have not been pulled since they first reported. */
   public void pullNewBuilds() throws IOException {
+    images.getCache().resumeEviction();
     List<LiveBuild> builds = listLiveBuilds();
     pullTimes.keySet().retainAll(Set.copyOf(builds));
     for (LiveBuild build : builds) {

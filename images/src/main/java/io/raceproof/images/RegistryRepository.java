@@ -17,11 +17,15 @@ import com.google.cloud.tools.jib.registry.ManifestAndDigest;
 import com.google.cloud.tools.jib.registry.RegistryClient;
 import com.google.cloud.tools.jib.registry.credentials.DockerConfigCredentialRetriever;
 import com.google.common.base.Throwables;
+import io.raceproof.protocol.json.Json;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.DigestException;
+import java.util.Comparator;
+import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +43,7 @@ final class RegistryRepository implements ImageRepository {
   private static final int MAX_RETRY_COUNT = 2;
 
   private final String registry;
+  private final String repository;
   private final Path dockerConfigFile;
   private final FailoverHttpClient http;
   private final RegistryClient.Factory clients;
@@ -54,6 +59,7 @@ final class RegistryRepository implements ImageRepository {
   RegistryRepository(String repository, Path dockerConfigFile) {
     String[] parts = repository.split("/", 2);
     registry = parts[0];
+    this.repository = repository;
     this.dockerConfigFile = dockerConfigFile;
     boolean loopback = LOOPBACK_REGISTRY.matcher(registry).matches();
     http = new FailoverHttpClient(loopback, loopback, this::limitRetries);
@@ -116,7 +122,7 @@ final class RegistryRepository implements ImageRepository {
   private void logIn(HttpResponseException refusal) throws IOException, RegistryException {
     try {
       credential =
-          DockerConfigCredentialRetriever.create(registry, dockerConfigFile)
+          DockerConfigCredentialRetriever.create(selectLoginKey(), dockerConfigFile)
               .retrieve(event -> LOG.debug("{}", event.getMessage()))
               .orElse(null);
     } catch (IOException | IllegalArgumentException | IndexOutOfBoundsException e) {
@@ -128,6 +134,24 @@ final class RegistryRepository implements ImageRepository {
     client = clients.setCredential(credential).newRegistryClient();
     client.authPullByWwwAuthenticate(
         Objects.requireNonNullElse(refusal.getHeaders().getAuthenticate(), "Basic"));
+  }
+
+  /** As a kubelet does, prefers the login with the longest path that contains the repository. */
+  private String selectLoginKey() throws IOException {
+    if (!Files.exists(dockerConfigFile)) {
+      return registry;
+    }
+    return Json.MAPPER.readTree(dockerConfigFile.toFile()).path("auths").properties().stream()
+        .map(Map.Entry::getKey)
+        .filter(
+            key ->
+                getScope(key).contains("/") && (repository + "/").startsWith(getScope(key) + "/"))
+        .max(Comparator.comparingInt(key -> getScope(key).length()))
+        .orElse(registry);
+  }
+
+  private static String getScope(String loginKey) {
+    return loginKey.replaceAll("^https?://|/$", "");
   }
 
   private IOException translateFailure(Throwable failure) {

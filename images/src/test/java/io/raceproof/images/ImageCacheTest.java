@@ -9,8 +9,11 @@ import io.raceproof.testsupport.ImageLayout.Blob;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Clock;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class ImageCacheTest extends ImageFixture {
@@ -56,9 +59,23 @@ class ImageCacheTest extends ImageFixture {
     assertThat(images).allMatch(image -> Files.exists(image.getRoot()));
 
     advanceClock(CacheEvictor.MIN_RETENTION.multipliedBy(2));
-    cache.enforceLimit();
+    new ImagePrefetcher(new CatalogImages(cache), Map::of, Clock.systemUTC()).pullNewBuilds();
 
     assertThat(images).filteredOn(image -> Files.exists(image.getRoot())).hasSize(3);
+  }
+
+  @Test
+  void startDeletesTheDownloadsOfEndedProcesses() throws IOException {
+    Path staging = Files.createDirectories(directory.resolve("cache/staging"));
+    ProcessHandle current = ProcessHandle.current();
+    String running = current.parent().orElseThrow().pid() + "_a_1";
+    for (String name : List.of(running, current.pid() + "_b_1", Integer.MAX_VALUE + "_c_1")) {
+      Files.createDirectory(staging.resolve(name));
+    }
+
+    cache.enforceLimit();
+
+    assertThat(staging.toFile().list()).containsExactly(running);
   }
 
   @Test

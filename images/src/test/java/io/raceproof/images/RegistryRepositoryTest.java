@@ -17,9 +17,11 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Semaphore;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterEach;
@@ -38,6 +40,7 @@ class RegistryRepositoryTest extends ImageFixture {
   private String registry;
   private ImageName name;
   private Blob layer;
+  private final Semaphore layerPermits = new Semaphore(Integer.MAX_VALUE - 1);
   private volatile boolean overloaded;
   private volatile boolean tokenOmitted;
 
@@ -91,6 +94,37 @@ class RegistryRepositoryTest extends ImageFixture {
   @Test
   void pullsThisMachinesImageWithTheDockerLogin() throws IOException {
     assertThat(pullLatest()).containsExactly("a=1");
+  }
+
+  @Test
+  void usesTheLoginOfTheRepositorysProject() throws IOException {
+    String other = Base64.getEncoder().encodeToString("billing:other".getBytes(UTF_8));
+    Files.writeString(
+        directory.resolve("config.json"),
+        """
+        {"auths": {"%1$s/billing": {"auth": "%2$s"}, "%1$s": {"auth": "%2$s"},
+          "%1$s/shop/st": {"auth": "%2$s"}, "https://%1$s/shop/": {"auth": "%3$s"}}}"""
+            .formatted(registry, other, LOGIN));
+
+    assertThat(pullLatest()).containsExactly("a=1");
+  }
+
+  @Test
+  void slowPullOutlastsItsCaller() throws IOException {
+    layerPermits.drainPermits();
+    cache.setPullTimeout(Duration.ofMillis(200));
+    try {
+      assertThatThrownBy(this::pullLatest)
+          .isExactlyInstanceOf(IOException.class)
+          .hasMessageContaining("has not finished");
+    } finally {
+      layerPermits.release();
+    }
+
+    cache.setPullTimeout(Duration.ofMinutes(1));
+    assertThat(cache.obtainImage(name.withQualifier(layout.getManifest("latest").digest())))
+        .extracting(image -> image.getRoot().resolve("a"))
+        .matches(Files::exists);
   }
 
   @Test
@@ -192,6 +226,9 @@ class RegistryRepositoryTest extends ImageFixture {
       Path file =
           layout.getBlobFile(
               ImageName.isDigest(qualifier) ? qualifier : layout.getManifest(qualifier).digest());
+      if (qualifier.equals(layer.digest())) {
+        layerPermits.acquireUninterruptibly();
+      }
       boolean found = Files.exists(file);
       sendReply(
           exchange, found ? 200 : 404, found ? Files.readAllBytes(file) : "{}".getBytes(UTF_8));

@@ -93,7 +93,8 @@ public final class RerunScenarios {
     }
     Thread.sleep(WORK_MILLIS);
     if (!BUILD.startsWith("decrement")
-        || (BUILD.endsWith("-unless-voucher") && funding.equals("voucher"))) {
+        || (BUILD.endsWith("-unless-voucher") && funding.equals("voucher"))
+        || (BUILD.endsWith("-unless-prefix") && funding.startsWith("vouch"))) {
       redis.set(key, Long.toString(balance - DEBIT_AMOUNT));
     } else if (redis.decrBy(key, DEBIT_AMOUNT) < 0 && BUILD.startsWith("decrement-checked")) {
       redis.incrBy(key, DEBIT_AMOUNT);
@@ -156,6 +157,7 @@ public final class RerunScenarios {
       case "lock-of-slot" -> ":" + System.getenv("SLOT");
       case "lock-in-namespace" -> ":" + System.getenv("LOCK_NAMESPACE");
       case "lock-of-second" -> ":" + System.currentTimeMillis() / 1000;
+      case "lock-of-day" -> ":" + System.currentTimeMillis() / TimeUnit.DAYS.toMillis(1);
       default -> "";
     };
   }

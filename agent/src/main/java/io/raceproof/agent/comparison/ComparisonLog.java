@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,7 +62,10 @@ public final class ComparisonLog {
     currentTraceId = source;
   }
 
-  /** Returns the comparisons since the previous call, in order, and then the distinct tests. */
+  /**
+   * Returns the comparisons since the previous call, in order, and then the distinct tests and
+   * searches.
+   */
   public static List<Comparison> takeComparisons() {
     synchronized (COMPARISONS) {
       List<Comparison> taken = new ArrayList<>(COMPARISONS);
@@ -131,17 +135,29 @@ public final class ComparisonLog {
 
   public static void recordTest(boolean outcome, int siteId) {
     if (admitHit(TEST_HIT_COUNTS, 2 * siteId + (outcome ? 1 : 0))) {
-      Comparison test =
-          new Comparison(
-              currentTraceId.getAsLong(),
-              siteId,
-              Comparison.Operator.TEST,
-              Boolean.toString(outcome),
-              "true");
-      synchronized (COMPARISONS) {
-        if (TESTS.size() < MAX_COMPARISON_COUNT) {
-          TESTS.add(test);
-        }
+      addTest(Boolean.toString(outcome), "true", siteId, Comparison.Operator.TEST);
+    }
+  }
+
+  /**
+   * Ignores the call unless {@code receiver} is a text or a pattern, and {@code argument} a text.
+   */
+  public static void recordSearch(
+      @Nullable Object receiver, @Nullable Object argument, int siteId) {
+    Object searched = receiver instanceof Pattern pattern ? pattern.pattern() : receiver;
+    if (searched instanceof String left
+        && argument instanceof String right
+        && Math.max(left.length(), right.length()) <= MAX_OPERAND_LENGTH
+        && admitHit(TEST_HIT_COUNTS, 2 * siteId)) {
+      addTest(left, right, siteId, Comparison.Operator.SEARCH);
+    }
+  }
+
+  private static void addTest(String left, String right, int siteId, Comparison.Operator operator) {
+    Comparison test = new Comparison(currentTraceId.getAsLong(), siteId, operator, left, right);
+    synchronized (COMPARISONS) {
+      if (TESTS.size() < MAX_COMPARISON_COUNT) {
+        TESTS.add(test);
       }
     }
   }

@@ -47,6 +47,10 @@ final class ComparisonRewriter extends MethodNode {
           "min",
           "startsWith");
 
+  /** Methods that search one of their two operands for the other, if both are texts or patterns. */
+  private static final Set<String> SEARCHING_METHODS =
+      Set.of("contains", "endsWith", "indexOf", "matcher", "matches", "startsWith");
+
   private final MethodVisitor output;
   private final long methodHash;
   private int siteCount;
@@ -112,15 +116,21 @@ final class ComparisonRewriter extends MethodNode {
     if (call.getOpcode() != Opcodes.INVOKESTATIC) {
       operands.add(0, Type.getType(OBJECT));
     }
+    InsnList code = new InsnList();
+    if (operands.size() == 2
+        && SEARCHING_METHODS.contains(call.name)
+        && operands.stream().allMatch(ComparisonRewriter::isReference)) {
+      code.add(new InsnNode(Opcodes.DUP2));
+      code.add(createSiteId());
+      code.add(invokeLog("recordSearch", "(" + OBJECT + OBJECT + "I)V"));
+    }
     if (operands.size() == 2
         && COMPARING_METHODS.contains(call.name)
         && (operands.get(0).equals(operands.get(1))
             || (isReference(operands.get(0)) && isReference(operands.get(1))))) {
       boolean bounds = call.name.equals("min") || call.name.equals("max");
-      return recordPair(operands.get(0), bounds ? Operator.LESS : findOperator(findNext(call)));
-    }
-    InsnList code = new InsnList();
-    if (isStringHash(call)) {
+      code.add(recordPair(operands.get(0), bounds ? Operator.LESS : findOperator(findNext(call))));
+    } else if (isStringHash(call)) {
       return recordSwitch(listTextLabels(findNext(call)), /* boxesValue= */ false);
     } else if (call.name.equals("ordinal") && operands.equals(List.of(Type.getType(OBJECT)))) {
       code.add(new InsnNode(Opcodes.DUP));

@@ -15,6 +15,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -46,6 +47,10 @@ class ComparisonRewriterTest {
 
     public static boolean isListed(Set<String> tiers, String tier) {
       return tiers.contains(tier);
+    }
+
+    public static boolean isVoucher(String funding) {
+      return funding.startsWith("vou") || Pattern.compile("gift.*").matcher(funding).matches();
     }
 
     public static int parseStatus(String text) {
@@ -89,6 +94,16 @@ class ComparisonRewriterTest {
             "499 REMAINDER 7",
             "12.50 LESS 10",
             "1 LESS 3");
+  }
+
+  @Test
+  void recordsASearchForAPrefixOrAPattern() throws Exception {
+    assertThat(invokeRewritten("isVoucher", "card")).isEqualTo(false);
+
+    assertThat(ComparisonLog.takeComparisons())
+        .filteredOn(comparison -> comparison.operator() == Comparison.Operator.SEARCH)
+        .map(comparison -> comparison.left() + " " + comparison.right())
+        .containsExactly("card vou", "gift.* card");
   }
 
   @Test

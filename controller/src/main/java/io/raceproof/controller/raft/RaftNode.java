@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -229,7 +230,7 @@ public final class RaftNode implements Consensus, Closeable {
     List<String> storedIds = listStoredVoterIds();
     return !storedIds.isEmpty()
         && !storedIds.contains(settings.nodeId())
-        && settings.voters().stream().map(Voter::id).noneMatch(storedIds::contains);
+        && listConfiguredIds().stream().noneMatch(storedIds::contains);
   }
 
   /** Changes the group's members. A new voter must be running; it catches up before it votes. */
@@ -277,6 +278,12 @@ public final class RaftNode implements Consensus, Closeable {
         replica = new Replica(settings, transport, state);
         return;
       }
+      if (replica.getGate().isOverridden() && hasReplacedMajority(peers)) {
+        if (collectRunningIds(peers).containsAll(listConfiguredIds())) {
+          replaceForeignLog("most of its voters " + listStoredVoterIds() + " have been replaced");
+        }
+        return;
+      }
       replica.getGate().expectPeers(formerVoters.listExpectedIds());
       replica.getGate().updateFloor(replica.getStatus(), peers);
       if (replica.getGate().isRecovered()) {
@@ -291,6 +298,30 @@ public final class RaftNode implements Consensus, Closeable {
       }
       formerVoters.recordGroup(voterIds);
     }
+  }
+
+  /**
+   * Whether the stored group cannot elect a leader, because half of its voters or more are neither
+   * listed nor running, and no peer has recovered.
+   */
+  private boolean hasReplacedMajority(List<VoterStatus> peers) {
+    Set<String> remainingIds = collectRunningIds(peers);
+    remainingIds.addAll(listConfiguredIds());
+    List<String> storedIds = listStoredVoterIds();
+    return settings.isVoter()
+        && !storedIds.isEmpty()
+        && peers.stream().noneMatch(VoterStatus::recovered)
+        && 2 * storedIds.stream().filter(remainingIds::contains).count() <= storedIds.size();
+  }
+
+  private Set<String> collectRunningIds(List<VoterStatus> peers) {
+    Set<String> ids = new HashSet<>(Set.of(settings.nodeId()));
+    peers.forEach(peer -> ids.add(peer.id()));
+    return ids;
+  }
+
+  private List<String> listConfiguredIds() {
+    return settings.voters().stream().map(Voter::id).toList();
   }
 
   private boolean isRecoveredPeer(Voter voter) {

@@ -94,6 +94,10 @@ final class RecoveryGate {
     overridden = true;
   }
 
+  synchronized boolean isOverridden() {
+    return overridden;
+  }
+
   synchronized long getTermFloor() {
     return termFloor;
   }

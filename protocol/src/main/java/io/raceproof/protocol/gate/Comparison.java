@@ -22,7 +22,11 @@ public record Comparison(long traceId, int siteId, Operator operator, String lef
      * A branch without operands of its own: on a boolean, on null or into an exception handler.
      * {@code left} is {@code true} or {@code false}, and {@code right} is {@code true}.
      */
-    TEST
+    TEST,
+    /**
+     * A search of one text for the other, as a prefix, a suffix, a part or a regular expression.
+     */
+    SEARCH
   }
 
   void writeTo(ByteWriter writer) {

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Finds the words that a minimized recording's tokens may have replaced. A token has the length and
@@ -57,9 +58,17 @@ public final class TokenGuesses {
   }
 
   public synchronized void addComparison(Comparison comparison) {
-    if (comparison.operator() == Comparison.Operator.EQUAL && !tokens.isEmpty()) {
-      matchOperands(listWords(comparison.left()), listWords(comparison.right()));
-      matchOperands(listWords(comparison.right()), listWords(comparison.left()));
+    boolean searches = comparison.operator() == Comparison.Operator.SEARCH;
+    if (tokens.isEmpty() || !(searches || comparison.operator() == Comparison.Operator.EQUAL)) {
+      return;
+    }
+    List<String> left = listWords(comparison.left());
+    List<String> right = listWords(comparison.right());
+    matchOperands(left, right);
+    matchOperands(right, left);
+    if (searches) {
+      matchParts(left, right);
+      matchParts(right, left);
     }
   }
 
@@ -110,6 +119,26 @@ public final class TokenGuesses {
     }
     if (!guess.isEmpty()) {
       guesses.add(guess);
+    }
+  }
+
+  /**
+   * Guesses that a token's word begins or ends with one of {@code parts}. A single letter is more
+   * likely a regular expression's escape, as in {@code \\w}.
+   */
+  private void matchParts(List<String> recordedWords, List<String> parts) {
+    for (String token : recordedWords) {
+      for (String part : parts) {
+        int restLength = token.length() - part.length();
+        if (tokens.contains(token)
+            && !tokens.contains(part)
+            && part.length() > 1
+            && restLength >= 0) {
+          Stream.of(part + token.substring(part.length()), token.substring(0, restLength) + part)
+              .filter(word -> mayBeOriginal(token, word))
+              .forEach(word -> guesses.add(Map.of(token, word)));
+        }
+      }
     }
   }
 

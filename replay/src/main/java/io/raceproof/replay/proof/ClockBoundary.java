@@ -24,46 +24,80 @@ import java.util.Optional;
 import java.util.function.Supplier;
 
 /**
- * Repeats a harmless rerun with the start of a minute between the two actors' clock readings. The
- * recorded requests mostly share a second, so an idempotency key or a lock that is named after the
- * time guards only them. Production did not show these readings, so a harm is only a doubt.
+ * Repeats a harmless rerun with the start of a minute, an hour or a day between the two actors'
+ * clock readings. The recorded requests mostly share a second, so an idempotency key or a lock that
+ * is named after the time guards only them. Production did not show these readings, so a harm is
+ * only a doubt.
  */
 record ClockBoundary(Testbed testbed, StoreSet stores) {
   private static final Duration MARGIN = Duration.ofMillis(50);
 
-  /** Searches only if a call or key of the later actor depends on its clock. */
-  Optional<Verdict> findDoubt(ReplayPlan pair, Supplier<Verdict> rerun) {
-    Map<Long, Duration> offsets = computeOffsets(pair);
-    if (offsets.isEmpty()) {
-      return Optional.empty();
+  /** Shortest first, because recorded credentials and deadlines may not hold at a distant time. */
+  private enum Period {
+    MINUTE("a minute", ChronoUnit.MINUTES),
+    HOUR("an hour", ChronoUnit.HOURS),
+    DAY("a day", ChronoUnit.DAYS);
+
+    private final String description;
+    private final ChronoUnit unit;
+
+    Period(String description, ChronoUnit unit) {
+      this.description = description;
+      this.unit = unit;
     }
-    Optional<List<Object>> unshifted = listCallsAndKeys(pair);
-    testbed.setClockOffsets(offsets);
-    try {
-      if (unshifted.isPresent() && unshifted.equals(listCallsAndKeys(pair))) {
-        return Optional.empty();
-      }
-      Verdict verdict = rerun.get();
-      return verdict.showsNoHarm()
-          ? Optional.empty()
-          : Optional.of(
-              Assumptions.createDoubt(
-                  "The harm is gone only at the recorded times. If a minute begins between the two requests: ",
-                  verdict,
-                  "derive the idempotency key or the lock's name from the request alone, without the current time"));
-    } finally {
-      testbed.setClockOffsets(Map.of());
+
+    /** A longer period's start precedes {@code time}, so that no recorded deadline has passed. */
+    Instant findBoundary(Instant time) {
+      return time.plusSeconds(this == MINUTE ? 61 : -1).truncatedTo(unit);
+    }
+
+    /** Returns the actor that moves to another period than its recorded one. */
+    int getMovedActor() {
+      return this == MINUTE ? 1 : 0;
     }
   }
 
+  Optional<Verdict> findDoubt(ReplayPlan pair, Supplier<Verdict> rerun) {
+    Map<Integer, Optional<List<Object>>> unshiftedByActor = new HashMap<>();
+    for (Period period : Period.values()) {
+      Map<Long, Duration> offsets = computeOffsets(pair, period);
+      if (offsets.isEmpty()) {
+        break;
+      }
+      int actor = period.getMovedActor();
+      Optional<List<Object>> unshifted =
+          unshiftedByActor.computeIfAbsent(actor, unused -> listCallsAndKeys(pair, actor));
+      testbed.setClockOffsets(offsets);
+      try {
+        // Searches only if a call or key depends on the clock.
+        if (unshifted.isEmpty() || !unshifted.equals(listCallsAndKeys(pair, actor))) {
+          Verdict verdict = rerun.get();
+          if (!verdict.showsNoHarm()) {
+            return Optional.of(createDoubt(period, verdict));
+          }
+        }
+      } finally {
+        testbed.setClockOffsets(Map.of());
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static Verdict createDoubt(Period period, Verdict verdict) {
+    return Assumptions.createDoubt(
+        "The harm is gone only at the recorded times. If %s begins between the two requests: "
+            .formatted(period.description),
+        verdict,
+        "derive the idempotency key or the lock's name from the request alone, without the current time");
+  }
+
   /** Returns no offsets unless each actor has its own traces. */
-  private static Map<Long, Duration> computeOffsets(ReplayPlan pair) {
+  private static Map<Long, Duration> computeOffsets(ReplayPlan pair, Period period) {
     List<Position> earlier = listPositions(pair, 0);
     List<Position> later = listPositions(pair, 1);
     Instant end = toInstant(earlier.stream().mapToLong(Position::endMicros).max().orElse(0));
     Instant start = toInstant(later.stream().mapToLong(Position::startMicros).min().orElse(0));
-    Instant boundary =
-        Collections.max(List.of(start, end)).plusSeconds(61).truncatedTo(ChronoUnit.MINUTES);
+    Instant boundary = period.findBoundary(Collections.max(List.of(start, end)));
     Map<Long, Duration> offsets = new HashMap<>();
     earlier.forEach(
         position -> offsets.put(position.traceId(), Duration.between(end, boundary).minus(MARGIN)));
@@ -76,11 +110,12 @@ record ClockBoundary(Testbed testbed, StoreSet stores) {
     return offsets;
   }
 
-  /** Returns empty if the later actor cannot run alone on the recorded state. */
-  private Optional<List<Object>> listCallsAndKeys(ReplayPlan pair) {
+  /** Returns empty if {@code actor} cannot run alone on the recorded state. */
+  private Optional<List<Object>> listCallsAndKeys(ReplayPlan pair, int actor) {
     try {
       RunContext context = RunContext.start(testbed, stores, pair, /* recordedBuild= */ false);
-      return Runner.executeProbe(context.withSeed(context.seed()), ProcessReuse.WARM, List.of(1))
+      return Runner.executeProbe(
+              context.withSeed(context.seed()), ProcessReuse.WARM, List.of(actor))
           .filter(result -> result.doubt() == null)
           .map(
               result ->

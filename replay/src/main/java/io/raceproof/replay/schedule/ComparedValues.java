@@ -44,6 +44,10 @@ public record ComparedValues(Map<Hit, Comparison> comparisonsByHit, Set<Branch> 
     Map<Hit, Comparison> comparisonsByHit = new LinkedHashMap<>();
     Set<Branch> branches = new HashSet<>();
     for (Comparison comparison : comparisons) {
+      if (comparison.operator() == Comparison.Operator.SEARCH) {
+        // The test of its result is the branch.
+        continue;
+      }
       branches.add(toBranch(comparison));
       if (comparison.operator() == Comparison.Operator.TEST) {
         continue;
@@ -64,7 +68,7 @@ public record ComparedValues(Map<Hit, Comparison> comparisonsByHit, Set<Branch> 
                     switch (comparison.operator()) {
                       case LESS -> textOrder < 0;
                       case GREATER -> textOrder > 0;
-                      case EQUAL, REMAINDER, TEST -> textOrder == 0;
+                      case EQUAL, REMAINDER, TEST, SEARCH -> textOrder == 0;
                     });
     return new Branch(comparison.traceId(), comparison.siteId(), outcome);
   }

@@ -24,7 +24,7 @@ public record Operands(Comparison.Operator operator, BigDecimal left, BigDecimal
   /** A remainder is true if it is zero. */
   public boolean isTrue() {
     return switch (operator) {
-      case EQUAL, TEST -> left.compareTo(right) == 0;
+      case EQUAL, TEST, SEARCH -> left.compareTo(right) == 0;
       case LESS -> left.compareTo(right) < 0;
       case GREATER -> left.compareTo(right) > 0;
       case REMAINDER -> right.signum() != 0 && left.remainder(right).signum() == 0;

@@ -11,8 +11,10 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
@@ -20,6 +22,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedSet;
+import java.util.TreeSet;
 
 /**
  * One process's view of an image, inside a sandbox. It has its own user and mount namespaces, with
@@ -68,7 +72,7 @@ public record Container(ImageEntry settings, UnpackedImage image) {
       throws IOException {
     Map<String, Path> files = new LinkedHashMap<>();
     for (Map.Entry<String, Path> file : listFiles(sharedFiles, scratchDirectory).entrySet()) {
-      files.put(resolveLinks(file.getKey()), file.getValue());
+      files.put(resolveFile(file.getKey()), file.getValue());
     }
     Map<String, String> deferred = new LinkedHashMap<>(builder.environment());
     deferred.keySet().retainAll(DEFERRED_VARIABLES);
@@ -105,13 +109,35 @@ public record Container(ImageEntry settings, UnpackedImage image) {
       files.put("/etc/hosts", Path.of("/etc/hosts"));
     }
     for (Map.Entry<String, String> text : settings.files().entrySet()) {
-      Path file = scratchDirectory.resolve("file-" + Hashing.hashText(text.getValue()));
-      if (!Files.exists(file)) {
-        Files.writeString(file, text.getValue());
-      }
-      files.put(text.getKey(), file);
+      files.put(
+          text.getKey(),
+          writeFile(text.getValue().getBytes(StandardCharsets.UTF_8), scratchDirectory));
+    }
+    for (Map.Entry<String, String> encoded : settings.binaryFiles().entrySet()) {
+      files.put(
+          encoded.getKey(),
+          writeFile(Base64.getDecoder().decode(encoded.getValue()), scratchDirectory));
     }
     return files;
+  }
+
+  /** An entry has no file modes, and any of its files may be a script. */
+  private static Path writeFile(byte[] content, Path scratchDirectory) throws IOException {
+    Path file = scratchDirectory.resolve("file-" + Hashing.hashBytes(content));
+    if (!Files.exists(file)) {
+      Files.setPosixFilePermissions(
+          Files.write(file, content), PosixFilePermissions.fromString("rwx------"));
+    }
+    return file;
+  }
+
+  /** A directory precedes those inside it. */
+  private SortedSet<String> listVolumes() throws IOException {
+    SortedSet<String> paths = new TreeSet<>();
+    for (String volume : settings.volumes()) {
+      paths.add(resolveLinks(volume));
+    }
+    return paths;
   }
 
   private List<String> buildBubblewrapPrefix(Map<String, Path> files, Map<String, String> variables)
@@ -121,6 +147,7 @@ public record Container(ImageEntry settings, UnpackedImage image) {
     Collections.addAll(
         arguments, "--overlay-src", image.getRoot().toString(), "--tmp-overlay", "/");
     Collections.addAll(arguments, "--dev-bind", "/dev", "/dev", "--bind", "/proc", "/proc");
+    listVolumes().forEach(path -> Collections.addAll(arguments, "--tmpfs", path));
     Collections.addAll(arguments, "--dir", resolveLinks("/tmp"));
     Collections.addAll(arguments, "--dir", getWorkingDirectory(), "--chdir", getWorkingDirectory());
     files.forEach(
@@ -145,6 +172,7 @@ public record Container(ImageEntry settings, UnpackedImage image) {
     arguments.add(Files.getAttribute(Path.of("/proc/self"), "unix:uid").toString());
     arguments.add(Files.getAttribute(Path.of("/proc/self"), "unix:gid").toString());
     Collections.addAll(arguments, resolveLinks("/tmp"), getWorkingDirectory());
+    listVolumes().forEach(path -> Collections.addAll(arguments, "volume", "tmpfs", path));
     files.forEach((path, file) -> Collections.addAll(arguments, "file", file.toString(), path));
     variables.forEach((name, value) -> Collections.addAll(arguments, "variable", name, value));
     arguments.add("--");
@@ -154,6 +182,16 @@ public record Container(ImageEntry settings, UnpackedImage image) {
   private String getWorkingDirectory() throws IOException {
     return resolveLinks(
         Objects.requireNonNullElse(settings.workingDirectory(), image.workingDirectory()));
+  }
+
+  /** A volume hides the image's links inside it. */
+  private String resolveFile(String path) throws IOException {
+    for (String volume : new TreeSet<>(settings.volumes())) {
+      if (path.startsWith(volume + "/")) {
+        return resolveLinks(volume) + path.substring(volume.length());
+      }
+    }
+    return resolveLinks(path);
   }
 
   /** Mount points are created from outside, where an absolute link would lead elsewhere. */

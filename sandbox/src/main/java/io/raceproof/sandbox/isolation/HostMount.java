@@ -1,5 +1,6 @@
 package io.raceproof.sandbox.isolation;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -8,7 +9,9 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -82,10 +85,37 @@ record HostMount(Kind kind, Path path) {
         visibility.put(path, true);
       }
     }
+    listPrivateScripts(visiblePaths, hiddenPaths)
+        .forEach(path -> mounts.add(new HostMount(Kind.FILE, path)));
     privatePaths
         .sharedDirectories()
         .forEach(path -> mounts.add(new HostMount(Kind.SHARED_DIRECTORY, path)));
     return mounts;
+  }
+
+  /**
+   * Lists the SQL scripts among and directly inside {@code visiblePaths} that a private directory
+   * would hide. A configuration is kept there for its secrets, and its schemas lie beside it.
+   */
+  private static Set<Path> listPrivateScripts(Collection<Path> visiblePaths, Set<Path> hiddenPaths)
+      throws IOException {
+    Set<Path> scripts = new TreeSet<>();
+    for (Path path : visiblePaths.stream().map(Path::normalize).toList()) {
+      if (PRIVATE_DIRECTORIES.stream().noneMatch(name -> path.startsWith("/" + name))) {
+        continue;
+      }
+      File[] children =
+          Objects.requireNonNullElse(path.toFile().listFiles(), new File[] {path.toFile()});
+      for (File child : children) {
+        Path real = child.getCanonicalFile().toPath();
+        if (child.isFile()
+            && real.toString().toLowerCase(Locale.ROOT).endsWith(".sql")
+            && hiddenPaths.stream().noneMatch(real::startsWith)) {
+          scripts.add(child.toPath());
+        }
+      }
+    }
+    return scripts;
   }
 
   static Set<Path> resolveExisting(Collection<Path> paths) throws IOException {

@@ -1,5 +1,5 @@
 # Mounts the current directory as a copy-on-write root, then runs a command there without capabilities.
-# Usage: STAGING USER_ID GROUP_ID TMP_DIRECTORY WORKING_DIRECTORY [file SOURCE TARGET | variable NAME VALUE]... -- COMMAND...
+# Usage: STAGING USER_ID GROUP_ID TMP_DIRECTORY WORKING_DIRECTORY [volume tmpfs TARGET | file SOURCE TARGET | variable NAME VALUE]... -- COMMAND...
 # The service's environment passes through, so the variables here have a prefix.
 set -eu
 raceproof_root=$1/root
@@ -14,7 +14,10 @@ mount --rbind /proc "$raceproof_root/proc"
 shift 5
 
 while [ "$1" != -- ]; do
-  if [ "$1" = file ]; then
+  if [ "$1" = volume ]; then
+    mkdir -p "$raceproof_root$3"
+    mount -t tmpfs "$2" "$raceproof_root$3"
+  elif [ "$1" = file ]; then
     mkdir -p "$raceproof_root${3%/*}"
     : >>"$raceproof_root$3"
     mount --bind -o ro "$2" "$raceproof_root$3"

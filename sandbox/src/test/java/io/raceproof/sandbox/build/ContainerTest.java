@@ -80,6 +80,28 @@ class ContainerTest {
 
   @ParameterizedTest
   @EnumSource(names = {"BUBBLEWRAP", "UNSHARE"})
+  void volumeHasOnlyTheEntrysFilesWhichMayBeScripts(Isolation isolation) throws IOException {
+    assumeTrue(isolation.compareTo(Isolation.detectAvailable()) >= 0);
+    UnpackedImage image = createImage("/config/start");
+    Files.createFile(image.getRoot().resolve("data/hidden"));
+    ImageEntry entry =
+        new ImageEntry(
+            new ImageName("oci:/unused", ""),
+            true,
+            null,
+            Map.of("/config/start", "#!/tools/shell\necho /data/* $(</data/key)"),
+            Map.of("/config/key", "w6k="),
+            List.of("/config"));
+    ProcessBuilder builder = new ProcessBuilder(image.entrypoint());
+    builder.environment().putAll(image.env());
+
+    new Container(entry, image).confineProcess(builder, isolation, Map.of(), directory);
+
+    assertThat(runProcess(builder)).isEqualTo("/data/key /data/start \u00e9\n");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"BUBBLEWRAP", "UNSHARE"})
   void writtenFilesIncludeThoseOfARunningContainer(Isolation isolation) throws IOException {
     assumeTrue(isolation.compareTo(Isolation.detectAvailable()) >= 0);
     UnpackedImage image = createImage("printf %8000000s >/data/large && echo written && read");

@@ -126,9 +126,14 @@ final class NodeCommand implements Callable<Integer> {
     if (configurationFile == null && !roles.equals(Set.of(Role.COLLECTOR))) {
       throw new IllegalArgumentException("the controller and sandbox roles need --config");
     }
+    NodeOptions options = createOptions();
     ConfigurationSource configuration =
-        Installation.getCurrent().loadConfiguration(configurationFile);
-    Node node = Node.start(createOptions(), configuration);
+        new ConfigurationSource(
+            configurationFile,
+            Installation.getCurrent().getLocalCatalog(),
+            options.dataDirectory());
+    Node node = Node.start(options, configuration);
+    configuration.keepCopy();
     Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
     // Only a signal ends the process.
     Thread.currentThread().join();

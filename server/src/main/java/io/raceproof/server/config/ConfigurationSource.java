@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * The last valid configuration: a file's content, plus the local catalog's entries for services
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class ConfigurationSource {
   private final @Nullable Path file;
   private final LocalCatalog localCatalog;
+  private final @Nullable LastValidConfiguration copy;
   private volatile ServerConfiguration current;
   private volatile boolean valid = true;
   private long loadedFingerprint;
@@ -29,9 +31,37 @@ public final class ConfigurationSource {
 
   /** Loads the configuration, or throws {@link IllegalArgumentException}. */
   public ConfigurationSource(@Nullable Path file, LocalCatalog localCatalog) {
+    this(file, localCatalog, null);
+  }
+
+  /**
+   * If the files are invalid, starts with the copy that {@link #keepCopy} left in {@code
+   * dataDirectory}.
+   */
+  public ConfigurationSource(
+      @Nullable Path file, LocalCatalog localCatalog, @Nullable Path dataDirectory) {
     this.file = file;
     this.localCatalog = localCatalog;
-    current = parseFiles();
+    copy =
+        file == null || dataDirectory == null
+            ? null
+            : new LastValidConfiguration(dataDirectory, file.toAbsolutePath().normalize());
+    try {
+      current = parseFiles();
+    } catch (IllegalArgumentException e) {
+      current =
+          Optional.ofNullable(copy).flatMap(LastValidConfiguration::readCopy).orElseThrow(() -> e);
+      valid = false;
+      LoggerFactory.getLogger(ConfigurationSource.class)
+          .warn("Starting with the previous configuration: {}", e.getMessage());
+    }
+  }
+
+  /** Call it once the node owns its data directory. Each reload then updates the copy. */
+  public synchronized void keepCopy() {
+    if (copy != null) {
+      copy.writeCopy(current);
+    }
   }
 
   public @Nullable Path getFile() {
@@ -60,6 +90,7 @@ public final class ConfigurationSource {
     try {
       current = parseFiles();
       valid = true;
+      keepCopy();
     } catch (IllegalArgumentException e) {
       valid = false;
       throw e;

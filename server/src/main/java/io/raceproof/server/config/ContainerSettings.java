@@ -1,6 +1,11 @@
 package io.raceproof.server.config;
 
+import io.raceproof.protocol.codec.Bytes;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -42,13 +47,13 @@ final class ContainerSettings {
           .ifPresent(
               name ->
                   readData("ConfigMap", name)
-                      .forEach((key, value) -> environment.put(prefix + key, value)));
+                      .forEach((key, value) -> environment.put(prefix + key, decodeText(value))));
       source
           .findText("secretRef", "name")
           .ifPresent(
               name ->
                   readData("Secret", name)
-                      .forEach((key, value) -> environment.put(prefix + key, value)));
+                      .forEach((key, value) -> environment.put(prefix + key, decodeText(value))));
     }
     for (YamlValue variable : container.listItems("env")) {
       String name =
@@ -78,9 +83,16 @@ final class ContainerSettings {
         .toList();
   }
 
-  /** Returns the mounted entries of ConfigMaps and Secrets, by path. */
-  Map<String, String> listFiles() {
-    Map<String, String> files = new LinkedHashMap<>();
+  /**
+   * The mounted entries of ConfigMaps and Secrets.
+   *
+   * @param files by path
+   * @param volumes the directories in which they replace the image's files
+   */
+  record Mounts(Map<String, Bytes> files, Set<String> volumes) {}
+
+  Mounts readMounts() {
+    Mounts mounts = new Mounts(new LinkedHashMap<>(), new LinkedHashSet<>());
     for (YamlValue mount : container.listItems("volumeMounts")) {
       String mountPath = mount.findText("mountPath").orElse("").replaceFirst("/+$", "");
       String subPath = mount.findText("subPath").orElse("");
@@ -92,18 +104,24 @@ final class ContainerSettings {
           .flatMap(volume -> readVolume(volume).entrySet().stream())
           .filter(file -> subPath.isEmpty() || (file.getKey() + "/").startsWith(subPath + "/"))
           .forEach(
-              file ->
-                  files.put(
-                      mountPath
-                          + (subPath.isEmpty() ? "/" : "")
-                          + file.getKey().substring(subPath.length()),
-                      file.getValue()));
+              file -> {
+                String suffix =
+                    (subPath.isEmpty() ? "/" : "") + file.getKey().substring(subPath.length());
+                mounts.files.put(mountPath + suffix, file.getValue());
+                if (!suffix.isEmpty() && !mountPath.isEmpty()) {
+                  mounts.volumes.add(mountPath);
+                }
+              });
     }
-    return files;
+    return mounts;
   }
 
-  private Map<String, String> readVolume(YamlValue volume) {
-    Map<String, String> files = new LinkedHashMap<>();
+  static String decodeText(Bytes content) {
+    return new String(content.unwrap(), StandardCharsets.UTF_8);
+  }
+
+  private Map<String, Bytes> readVolume(YamlValue volume) {
+    Map<String, Bytes> files = new LinkedHashMap<>();
     List<YamlValue> projected = volume.listItems("projected", "sources");
     for (YamlValue source : projected.isEmpty() ? List.of(volume) : projected) {
       source
@@ -116,15 +134,15 @@ final class ContainerSettings {
     return files;
   }
 
-  private Map<String, String> selectItems(String kind, YamlValue reference) {
-    Map<String, String> data =
+  private Map<String, Bytes> selectItems(String kind, YamlValue reference) {
+    Map<String, Bytes> data =
         readData(
             kind, reference.findText("name").or(() -> reference.findText("secretName")).orElse(""));
-    Map<String, String> selected = new LinkedHashMap<>();
+    Map<String, Bytes> selected = new LinkedHashMap<>();
     for (YamlValue item : reference.listItems("items")) {
       item.findText("key")
           .map(data::get)
-          .ifPresent(text -> selected.put(item.findText("path").orElse(""), text));
+          .ifPresent(content -> selected.put(item.findText("path").orElse(""), content));
     }
     return reference.listItems("items").isEmpty() ? data : selected;
   }
@@ -140,13 +158,49 @@ final class ContainerSettings {
                 source
                     .findPath("configMapKeyRef")
                     .flatMap(reference -> readKey("ConfigMap", reference)))
-        .or(() -> source.findText("fieldRef", "fieldPath").map(this::readPodField));
+        .or(() -> source.findText("fieldRef", "fieldPath").map(this::readPodField))
+        .or(() -> source.findPath("resourceFieldRef").map(this::readResourceField));
+  }
+
+  /** Kubernetes divides the quantity and rounds it up. An absent request equals its limit. */
+  private String readResourceField(YamlValue reference) {
+    String field = reference.findText("resource").orElse("");
+    String resource = field.substring(field.indexOf('.') + 1);
+    YamlValue owner =
+        scope.pod.listItems("spec", "containers").stream()
+            .filter(other -> other.findText("name").equals(reference.findText("containerName")))
+            .findFirst()
+            .orElse(container);
+    boolean request = field.startsWith("requests.");
+    BigDecimal quantity =
+        owner
+            .findPath("resources", "requests", resource)
+            .filter(unused -> request)
+            .or(() -> owner.findPath("resources", "limits", resource))
+            .map(Quantities::parseQuantity)
+            .orElseGet(() -> request ? BigDecimal.ZERO : assumeLimit(resource));
+    BigDecimal divisor =
+        reference
+            .findPath("divisor")
+            .map(Quantities::parseQuantity)
+            .filter(value -> value.signum() > 0)
+            .orElse(BigDecimal.ONE);
+    return quantity.divide(divisor, 0, RoundingMode.CEILING).toPlainString();
+  }
+
+  private BigDecimal assumeLimit(String resource) {
+    boolean cpu = resource.equals("cpu");
+    scope.warnings.accept(
+        "has no limit for %s, so a variable assumes %s in place of its node's"
+            .formatted(resource, cpu ? "1" : "1Gi"));
+    return BigDecimal.valueOf(cpu ? 1 : 1 << 30);
   }
 
   private Optional<String> readKey(String kind, YamlValue reference) {
     return reference
         .findText("key")
-        .map(readData(kind, reference.findText("name").orElse(""))::get);
+        .map(readData(kind, reference.findText("name").orElse(""))::get)
+        .map(ContainerSettings::decodeText);
   }
 
   /**
@@ -179,13 +233,12 @@ final class ContainerSettings {
     return path.startsWith("status.") ? "127.0.0.1" : KubernetesObjects.getName(scope.workload);
   }
 
-  private Map<String, String> readData(String kind, String name) {
+  private Map<String, Bytes> readData(String kind, String name) {
     Optional<YamlValue> object =
         scope.objects.findObject(kind, KubernetesObjects.getNamespace(scope.workload), name);
-    Map<String, String> data =
-        object.map(KubernetesObjects::readData).orElseGet(LinkedHashMap::new);
+    Map<String, Bytes> data = object.map(KubernetesObjects::readData).orElseGet(LinkedHashMap::new);
     if (kind.equals("Secret") && !(scope.copiesSecrets && object.isPresent())) {
-      data.replaceAll((key, value) -> SECRET_PLACEHOLDER);
+      data.replaceAll((key, value) -> Bytes.ofUtf8(SECRET_PLACEHOLDER));
       scope.warnings.accept(
           "has placeholders or nothing for the Secret "
               + name

@@ -1,9 +1,8 @@
 package io.raceproof.server.config;
 
-import java.nio.charset.StandardCharsets;
+import io.raceproof.protocol.codec.Bytes;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -45,29 +44,24 @@ final class KubernetesObjects {
   }
 
   /** Returns the decoded entries of a ConfigMap or Secret. */
-  static Map<String, String> readData(YamlValue object) {
-    Map<String, String> data = new LinkedHashMap<>();
-    for (String field : List.of("data", "stringData")) {
-      boolean encoded = field.equals("data") && getKind(object).equals("Secret");
+  static Map<String, Bytes> readData(YamlValue object) {
+    Map<String, Bytes> data = new LinkedHashMap<>();
+    for (String field : List.of("data", "binaryData", "stringData")) {
+      boolean encoded =
+          field.equals("binaryData") || (field.equals("data") && getKind(object).equals("Secret"));
       object
           .findPath(field)
           .map(value -> value.asEntries(UnaryOperator.identity()))
           .orElse(Map.of())
           .forEach(
               (key, entry) ->
-                  data.put(key, encoded ? decodeBase64(entry.value()) : entry.value().asRawText()));
+                  data.put(
+                      key,
+                      encoded
+                          ? Bytes.wrap(entry.value().decodeBase64())
+                          : Bytes.ofUtf8(entry.value().asRawText())));
     }
     return data;
-  }
-
-  private static String decodeBase64(YamlValue value) {
-    try {
-      return new String(
-          Base64.getDecoder().decode(value.asRawText().replaceAll("\\s", "")),
-          StandardCharsets.UTF_8);
-    } catch (IllegalArgumentException e) {
-      throw value.createError("the value is not base64");
-    }
   }
 
   private void addObject(YamlValue object) {

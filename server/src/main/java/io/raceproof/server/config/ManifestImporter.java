@@ -1,8 +1,10 @@
 package io.raceproof.server.config;
 
 import io.raceproof.images.ImageNames;
+import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.image.ImageName;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -118,12 +120,33 @@ public record ManifestImporter(
         .removeIf(name -> name.startsWith("RACEPROOF_") && !name.equals("RACEPROOF_REDACT_FIELDS"));
     environment.replaceAll((name, value) -> removeMountedAgents(value, settings));
     putUnlessEmpty(entry, "env", environment);
-    putUnlessEmpty(entry, "files", settings.listFiles());
+    putMounts(entry, settings.readMounts());
     String service = getServiceName(scope, settings);
     if (services.putIfAbsent(service, entry) != null) {
       scope
           .warnings()
           .accept("is skipped, because an earlier workload is also the service " + service);
+    }
+  }
+
+  private static void putMounts(Map<String, Object> entry, ContainerSettings.Mounts mounts) {
+    Map<String, String> texts = new LinkedHashMap<>();
+    Map<String, String> binaries = new LinkedHashMap<>();
+    mounts
+        .files()
+        .forEach(
+            (path, content) -> {
+              String text = ContainerSettings.decodeText(content);
+              if (Bytes.ofUtf8(text).equals(content)) {
+                texts.put(path, text);
+              } else {
+                binaries.put(path, Base64.getEncoder().encodeToString(content.unwrap()));
+              }
+            });
+    putUnlessEmpty(entry, "files", texts);
+    putUnlessEmpty(entry, "binary_files", binaries);
+    if (!mounts.volumes().isEmpty()) {
+      entry.put("volumes", List.copyOf(mounts.volumes()));
     }
   }
 

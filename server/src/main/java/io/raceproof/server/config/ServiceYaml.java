@@ -7,11 +7,13 @@ import io.raceproof.protocol.image.ImageName;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 
@@ -39,9 +41,14 @@ final class ServiceYaml {
             "image",
             "args",
             "files",
+            "binary_files",
+            "volumes",
             "other_builds");
     ImageEntry image = fields.findField("image").map(name -> parseImage(name, fields)).orElse(null);
-    for (String key : image == null ? List.of("args", "files") : List.of("other_builds")) {
+    for (String key :
+        image == null
+            ? List.of("args", "files", "binary_files", "volumes")
+            : List.of("other_builds")) {
       Optional<YamlValue> misplaced = fields.findField(key);
       if (misplaced.isPresent()) {
         throw misplaced
@@ -102,18 +109,28 @@ final class ServiceYaml {
   }
 
   private static ImageEntry parseImage(YamlValue name, YamlFields fields) {
-    Map<String, String> files = new TreeMap<>();
-    fields
-        .findField("files")
-        .map(field -> field.asEntries(UnaryOperator.identity()))
-        .orElse(Map.of())
-        .values()
-        .forEach(file -> files.put(parseImagePath(file.key()), file.value().asRawText()));
     return new ImageEntry(
         parseImageName(name),
         /* keepsEntrypoint= */ fields.findField("command").isEmpty(),
         fields.findField("working_directory").map(ServiceYaml::parseImagePath).orElse(null),
-        files);
+        parseFiles(fields, "files", YamlValue::asRawText),
+        parseFiles(
+            fields,
+            "binary_files",
+            content -> Base64.getEncoder().encodeToString(content.decodeBase64())),
+        fields.parseList("volumes", ServiceYaml::parseImagePath));
+  }
+
+  private static Map<String, String> parseFiles(
+      YamlFields fields, String key, Function<YamlValue, String> contentParser) {
+    Map<String, String> files = new TreeMap<>();
+    fields
+        .findField(key)
+        .map(field -> field.asEntries(UnaryOperator.identity()))
+        .orElse(Map.of())
+        .values()
+        .forEach(file -> files.put(parseImagePath(file.key()), contentParser.apply(file.value())));
+    return files;
   }
 
   private static ImageName parseImageName(YamlValue value) {

@@ -4,6 +4,7 @@ import java.io.StringReader;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -138,6 +139,15 @@ record YamlValue(Path file, String keyPath, Node node) {
       return scalar.getValue();
     }
     throw createTypeError("a single value");
+  }
+
+  byte[] decodeBase64() {
+    String text = asRawText().replaceAll("\\s", "");
+    try {
+      return Base64.getDecoder().decode(text);
+    } catch (IllegalArgumentException e) {
+      throw createError("the value is not base64");
+    }
   }
 
   /** Returns the scalar without surrounding white space; it must not be empty. */

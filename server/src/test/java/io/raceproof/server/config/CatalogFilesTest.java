@@ -73,7 +73,9 @@ class CatalogFilesTest {
                 new ImageName("example.com/shop/orders", "1.2"),
                 true,
                 null,
-                Map.of("/config/app.yaml", "a: b")));
+                Map.of("/config/app.yaml", "a: b"),
+                Map.of(),
+                List.of("/config")));
     assertThat(orders.command()).containsExactly("--level=010");
     assertThat(orders.env())
         .containsEntry("JAVA_TOOL_OPTIONS", " -javaagent:/app/b.jar")
@@ -88,6 +90,36 @@ class CatalogFilesTest {
         .isEqualTo(
             new ImageEntry(new ImageName("example.com/shop/stock", ""), false, null, Map.of()));
     assertThat(warnings).singleElement().asString().contains("Secret database");
+  }
+
+  @Test
+  void importsBinaryDataAndResourceLimits() throws IOException {
+    String manifests =
+        """
+        {kind: ConfigMap, metadata: {name: trust}, binaryData: {store.p12: MIL+/w==}}
+        ---
+        kind: Pod
+        metadata: {name: cards}
+        spec:
+          volumes: [{name: trust, configMap: {name: trust}}]
+          containers:
+            - name: app
+              image: example.com/cards
+              resources: {limits: {cpu: 1500m, memory: 1.5Gi}}
+              volumeMounts: [{name: trust, mountPath: /app/trust.p12, subPath: store.p12}]
+              env:
+                - {name: CPUS, valueFrom: {resourceFieldRef: {resource: limits.cpu}}}
+                - {name: MIB, valueFrom: {resourceFieldRef: {resource: requests.memory, divisor: 1Mi}}}
+        """;
+    String catalog =
+        new ManifestImporter(List.of(), false, warning -> {})
+            .importFiles(List.of(writeFile("manifests.yaml", manifests)));
+
+    ServiceEntry cards = loadText(catalog).getConfiguration().services().get("cards");
+
+    assertThat(cards.env()).isEqualTo(Map.of("CPUS", "2", "MIB", "1536"));
+    assertThat(cards.image().binaryFiles()).isEqualTo(Map.of("/app/trust.p12", "MIL+/w=="));
+    assertThat(cards.image().volumes()).isEmpty();
   }
 
   @Test

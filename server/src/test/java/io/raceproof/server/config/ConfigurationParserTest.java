@@ -177,6 +177,26 @@ class ConfigurationParserTest {
     assertThat(source.getConfiguration()).isEqualTo(parseText(SAMPLE));
   }
 
+  @Test
+  void restartWithInvalidFilesUsesTheLastValidConfiguration() throws IOException {
+    Path file = Files.writeString(directory.resolve("file.yaml"), SAMPLE);
+    LocalCatalog catalog = new LocalCatalog(directory.resolve("catalog"));
+    ConfigurationSource first = new ConfigurationSource(file, catalog, directory);
+    first.keepCopy();
+    Files.writeString(file, "supressions: []");
+
+    ConfigurationSource restarted = new ConfigurationSource(file, catalog, directory);
+
+    assertThat(restarted.isValid()).isFalse();
+    assertThat(restarted.getConfiguration()).isEqualTo(first.getConfiguration());
+    assertThat(restarted.listWebhooks()).isEqualTo(first.listWebhooks());
+    assertThatThrownBy(
+            () -> new ConfigurationSource(directory.resolve("other.yaml"), catalog, directory))
+        .hasMessageContaining("other.yaml");
+    Files.writeString(file, "{}");
+    assertThat(restarted.hasChanged()).isTrue();
+  }
+
   private Configuration parseText(String text) throws IOException {
     return parseBytes(text.getBytes(UTF_8));
   }

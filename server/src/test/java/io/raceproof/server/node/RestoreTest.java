@@ -97,6 +97,31 @@ class RestoreTest {
     }
   }
 
+  @Test
+  void recoveryMergesABackupWhoseMajorityHasBeenReplaced() throws IOException {
+    createBackup(/* withSnapshot= */ true);
+    Voter remaining = voters.get(0);
+    createVoters("added");
+    voters.set(0, remaining);
+    for (Voter voter : voters) {
+      restoreBackup(voter);
+    }
+    for (Voter voter : voters) {
+      startNode(voter);
+    }
+
+    for (Voter voter : voters) {
+      client.sendRequest(
+          voter.address(),
+          NodeClient.Request.post(
+              "/api/v1/controller/override-recovery", new byte[0], TestNode.TIMEOUT));
+    }
+
+    voters.forEach(this::awaitReadiness);
+    assertThat(describeFindings())
+        .containsExactlyInAnyOrder("stock:1 CONFIRMED", "seats:1 BENIGN", "queued:1 PENDING");
+  }
+
   /** Leaves all nodes stopped. */
   private void createBackup(boolean withSnapshot) throws IOException {
     createVoters("node");

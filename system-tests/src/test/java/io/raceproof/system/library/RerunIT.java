@@ -59,6 +59,7 @@ class RerunIT extends ScenarioContract {
     assertThat(rerunBundle(wallet, "decrement-checked")).isZero();
     assertThat(rerunBundle(wallet, "decrement-checked", "--recorded")).isEqualTo(3);
     assertThat(rerunBundle(wallet, "decrement-checked-unless-voucher")).isIn(1, 3);
+    assertThat(rerunBundle(wallet, "decrement-checked-unless-prefix")).isIn(1, 3);
     assertThat(rerunBundle(wallet, "decrement-checked-only-voucher")).isZero();
     assertThat(rerunBundle(sale, "unchanged")).isEqualTo(1);
     Map<String, Integer> expected =
@@ -93,6 +94,7 @@ class RerunIT extends ScenarioContract {
     assertThat(rerunBundle(coupon, "timed-wait")).as("timed-wait").isEqualTo(3);
     assertThat(rerunBundle(coupon, "lock-unless-exempt")).isEqualTo(3);
     assertThat(rerunBundle(coupon, "lock-of-second")).isIn(1, 3);
+    assertThat(rerunBundle(coupon, "lock-of-day")).isIn(1, 3);
     assertThat(List.of(rerunBundle(sale, "unchecked"), rerunBundle(coupon, "unchecked")))
         .containsOnly(3);
     checkSecondInstance(coupon);
