@@ -1,13 +1,15 @@
-// Keeps the coverage information of an open page current, and says when it cannot.
+// Keeps the coverage information and the lists of an open page current, and says when it cannot.
 (() => {
   const INTERVAL_MILLIS = 5000;
   const TIMEOUT_MILLIS = 15000;
   const summary = document.getElementById('coverage-summary');
+  const sourcePath = document.getElementById('rows') ? location.pathname + location.search : '/coverage';
+  let timer;
 
   class StatusError extends Error {}
 
   async function refreshElements() {
-    const response = await fetch(`${location.origin}/coverage`, {signal: AbortSignal.timeout(TIMEOUT_MILLIS)});
+    const response = await fetch(`${location.origin}${sourcePath}`, {cache: 'no-store', signal: AbortSignal.timeout(TIMEOUT_MILLIS)});
     if (!response.ok) {
       throw new StatusError(`HTTP status ${response.status}`);
     }
@@ -42,10 +44,19 @@
       summary.firstChild.className = 'warning';
       summary.firstChild.textContent = `This page is out of date: ${subject} does not answer (${error.message}).`;
     }
-    setTimeout(pollCoverage, INTERVAL_MILLIS);
+    schedulePoll(INTERVAL_MILLIS);
+  }
+
+  function schedulePoll(delayMillis) {
+    clearTimeout(timer);
+    timer = setTimeout(pollCoverage, delayMillis);
   }
 
   if (summary) {
-    setTimeout(pollCoverage, INTERVAL_MILLIS);
+    // The Back button restores a page from a cache.
+    addEventListener('pageshow', event => {
+      const isRestored = event.persisted || performance.getEntriesByType('navigation')[0]?.type === 'back_forward';
+      schedulePoll(isRestored ? 0 : INTERVAL_MILLIS);
+    });
   }
 })();

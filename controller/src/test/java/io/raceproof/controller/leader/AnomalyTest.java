@@ -13,6 +13,7 @@ import io.raceproof.protocol.config.Glob;
 import io.raceproof.protocol.config.Suppression;
 import io.raceproof.protocol.finding.Assessment;
 import io.raceproof.protocol.finding.Finding;
+import io.raceproof.protocol.finding.FindingKind;
 import io.raceproof.protocol.finding.FindingState;
 import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.ProofKind;
@@ -35,6 +36,18 @@ class AnomalyTest {
   @BeforeEach
   void startWorker() throws IOException {
     leader.reportWorker(TestLeader.WORKER, 1);
+  }
+
+  @Test
+  void fixedAnomalyIsNotListedAmongTheReports() throws IOException {
+    leader.reportWorker(TestLeader.WORKER, 1);
+    leader.replayWitness(createAnomaly(1), createOutcome("overdrawn"));
+    leader.reportWorker(TestLeader.WORKER, 2);
+    leader.advanceSeconds(1);
+    leader.completeJob(leader.leaseJob(), Samples.REFUTED);
+
+    assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.FIXED);
+    assertThat(leader.getOnlyFinding().getKind()).isEqualTo(FindingKind.ANOMALY);
   }
 
   @Test

@@ -86,7 +86,7 @@ public record Finding(
   }
 
   public FindingKind getKind() {
-    if ((state == FindingState.SUPPRESSED && isUnreported())
+    if (((state == FindingState.SUPPRESSED || state == FindingState.FIXED) && isUnreported())
         || (state == FindingState.BENIGN
             && decision != null
             && decision.decision() == Decision.ACCEPTABLE)) {

@@ -2,7 +2,7 @@ package io.raceproof.protocol.finding;
 
 /**
  * Separates reports, anomalies and the other findings. A suppressed finding can be of any kind, and
- * an accepted outcome is of the kind {@code ANOMALY}.
+ * an accepted outcome or a fixed anomaly is of the kind {@code ANOMALY}.
  */
 public enum FindingKind {
   REPORT,

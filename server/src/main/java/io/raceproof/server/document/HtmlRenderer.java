@@ -29,6 +29,7 @@ import static j2html.TagCreator.tr;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import j2html.tags.DomContent;
+import j2html.tags.specialized.DivTag;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.util.Base64;
@@ -121,21 +122,22 @@ public final class HtmlRenderer implements Document.Renderer<DomContent> {
   @Override
   public DomContent renderComparison(Document.Comparison comparison) {
     return renderPanel(
-        comparison.table(),
-        row ->
-            each(
-                IntStream.range(0, row.size())
-                    .mapToObj(
-                        column ->
-                            td(row.get(column))
-                                .withCondClass(
-                                    Document.Comparison.isDifferent(row, column),
-                                    column == Document.Comparison.ACTUAL_COLUMN
-                                        ? "actual"
-                                        : "expected"))));
+            comparison.table(),
+            row ->
+                each(
+                    IntStream.range(0, row.size())
+                        .mapToObj(
+                            column ->
+                                td(row.get(column))
+                                    .withCondClass(
+                                        Document.Comparison.isDifferent(row, column),
+                                        column == Document.Comparison.ACTUAL_COLUMN
+                                            ? "actual"
+                                            : "expected"))))
+        .withClass("panel comparison");
   }
 
-  private static DomContent renderPanel(
+  private static DivTag renderPanel(
       Document.Table content, Function<List<String>, DomContent> renderCells) {
     return div(table(
             thead(tr(each(content.headers(), name -> th(name)))),

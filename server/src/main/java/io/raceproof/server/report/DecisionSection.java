@@ -1,7 +1,9 @@
 package io.raceproof.server.report;
 
+import io.raceproof.protocol.finding.Assessment;
 import io.raceproof.protocol.finding.Decision;
 import io.raceproof.protocol.finding.Finding;
+import io.raceproof.protocol.finding.FindingDetail;
 import io.raceproof.protocol.finding.FindingState;
 import io.raceproof.protocol.finding.OutcomeDecision;
 import io.raceproof.server.document.Document;
@@ -33,10 +35,17 @@ public final class DecisionSection {
   }
 
   public static String getQuestion(Finding finding) {
-    return finding.assessment() == null ? finding.summary() : finding.assessment().question();
+    Assessment assessment = finding.assessment();
+    if (assessment == null) {
+      return finding.summary();
+    }
+    return assessment.offset()
+        ? "Note that " + assessment.unwitnessedReason() + ". " + assessment.question()
+        : assessment.question();
   }
 
-  static List<Block> listBlocks(Finding finding, ShellCommands commands) {
+  static List<Block> listBlocks(FindingDetail detail, ShellCommands commands) {
+    Finding finding = detail.finding();
     List<Decision> choices = listChoices(finding);
     OutcomeDecision decision = finding.decision();
     String outcomeId = finding.outcomeId();
@@ -61,6 +70,25 @@ public final class DecisionSection {
               choices.stream()
                   .map(choice -> commands.formatDecision(outcomeId, choice))
                   .collect(Collectors.joining("\n# or\n"))));
+    }
+    List<Finding> others =
+        detail.variants().stream()
+            .filter(variant -> !outcomeId.equals(variant.outcomeId()))
+            .filter(variant -> variant.decision() != null || !listChoices(variant).isEmpty())
+            .toList();
+    if (!others.isEmpty()) {
+      blocks.add(new Paragraph("Each other outcome of this finding has a decision of its own:"));
+      blocks.add(
+          Document.Table.of(
+              List.of("Id", "Decision", "Outcome"),
+              others,
+              variant ->
+                  List.of(
+                      variant.id(),
+                      variant.decision() == null
+                          ? "Undecided."
+                          : describeDecision(variant.decision()),
+                      variant.summary())));
     }
     return blocks;
   }

@@ -45,7 +45,7 @@ public final class FindingListText {
             finding.id(),
             assessment.outcomeKey().keyPattern(),
             Labels.formatName(finding.evidence()),
-            assessment.question(),
+            DecisionSection.getQuestion(finding),
             String.join(", ", finding.services()),
             finding.occurrenceCount());
   }

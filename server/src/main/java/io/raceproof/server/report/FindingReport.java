@@ -71,7 +71,7 @@ public final class FindingReport {
     if (finding.isUnreported()) {
       blocks.add(describeAnomaly(finding, proof));
       blocks.addAll(describeComparison(proof));
-      blocks.addAll(DecisionSection.listBlocks(finding, commands));
+      blocks.addAll(DecisionSection.listBlocks(detail, commands));
       addSection(blocks, "Racing code", sites);
       blocks.addAll(
           List.of(new Heading("To prevent this outcome"), new Paragraph(explanation.fix())));
@@ -83,7 +83,7 @@ public final class FindingReport {
       blocks.addAll(List.of(new Heading("Fix"), new Paragraph(explanation.fix())));
       blocks.addAll(describeReproduction(proof));
       addSection(blocks, "Harms with this root cause", describeVariants(detail));
-      blocks.addAll(DecisionSection.listBlocks(finding, commands));
+      blocks.addAll(DecisionSection.listBlocks(detail, commands));
     }
     blocks.addAll(
         List.of(

@@ -43,6 +43,7 @@ public record ShellCommands(String program, String apiOptions, String configurat
         " --config \"${RACEPROOF_CONFIG:?set it to your configuration file}\"");
   }
 
+  /** The replay also runs if the export fails, since a downloaded bundle needs no cluster. */
   String formatRerun(String findingId) {
     String file = quoteWord(findingId + BundleFile.EXTENSION);
     return program
@@ -51,7 +52,7 @@ public record ShellCommands(String program, String apiOptions, String configurat
         + " --output "
         + file
         + apiOptions
-        + " &&\n"
+        + "\n"
         + program
         + " replay "
         + file

@@ -42,7 +42,8 @@ public final class CoveragePage {
       return p("No second of traffic has been analyzed yet.");
     }
     long endSecond = seconds.get(seconds.size() - 1).epochSecond() + 1;
-    long startSecond = endSecond - CHART_SECONDS;
+    // A new leader learns only the last seconds from the collectors.
+    long startSecond = Math.max(seconds.get(0).epochSecond(), endSecond - CHART_SECONDS);
     DomContent bars =
         each(
             seconds,
@@ -66,7 +67,7 @@ public final class CoveragePage {
         tag("svg")
             .with(bars)
             .withId("windows")
-            .attr("viewBox", "0 0 " + CHART_SECONDS + " 1")
+            .attr("viewBox", "0 0 " + (endSecond - startSecond) + " 1")
             .attr("preserveAspectRatio", "none"),
         div(
                 small(Instant.ofEpochSecond(startSecond).toString()),

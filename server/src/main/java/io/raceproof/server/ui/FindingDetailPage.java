@@ -21,7 +21,9 @@ import io.raceproof.server.report.FindingReport;
 import io.raceproof.server.report.ShellCommands;
 import io.raceproof.server.report.TraceLinks;
 import j2html.tags.DomContent;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 
 /** One finding, with a link to its bundle and a form for its owner's decision. */
@@ -59,10 +61,18 @@ public final class FindingDetailPage {
                 .withClasses("tabs", "variants"),
         HtmlRenderer.renderContent(
             FindingReport.createDocument(detail, commands, traces),
-            renderDecisionForm(detail.finding(), revision)));
+            renderDecisionForm(detail, revision)));
   }
 
-  private static DomContent renderDecisionForm(Finding finding, OptionalLong revision) {
+  private static DomContent renderDecisionForm(FindingDetail detail, OptionalLong revision) {
+    Finding finding = detail.finding();
+    // The finding goes on to show its next outcome, so the form returns to the decided variant.
+    String variantId =
+        detail.variants().stream()
+            .filter(variant -> Objects.equals(variant.outcomeId(), finding.outcomeId()))
+            .min(Comparator.comparing(variant -> !variant.id().equals(finding.id())))
+            .orElse(finding)
+            .id();
     List<Decision> choices = DecisionSection.listChoices(finding);
     return form()
         // The Enter key in a text field activates a form's first button, which must not decide.
@@ -83,7 +93,7 @@ public final class FindingDetailPage {
         .withMethod("post")
         .withAction(
             "/findings/"
-                + finding.id()
+                + variantId
                 + "/decisions/"
                 + finding.outcomeId()
                 + (revision.isPresent() ? "?revision=" + revision.getAsLong() : ""));

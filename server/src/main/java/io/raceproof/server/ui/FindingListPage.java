@@ -62,7 +62,11 @@ public final class FindingListPage {
             new Section(
                 "Anomalies",
                 "These are not reports. A replay has reproduced each outcome, and its owner decides whether it is intended. The highest rank comes first.",
-                List.of(FindingState.ANOMALY, FindingState.BENIGN, FindingState.SUPPRESSED));
+                List.of(
+                    FindingState.ANOMALY,
+                    FindingState.BENIGN,
+                    FindingState.FIXED,
+                    FindingState.SUPPRESSED));
         case CANDIDATE ->
             new Section(
                 "Unproven candidates",
@@ -116,17 +120,21 @@ public final class FindingListPage {
         h1(section.title()),
         p(section.introduction()),
         PageLayout.renderAlerts(status.alerts()),
-        tabs,
+        PageLayout.renderLive("tabs", tabs),
         renderFilters(query, state, teams),
-        page.findings().isEmpty()
-            ? (page.matchCount() == 0
-                    ? p("No finding matches.")
-                    : p(
-                        text("This page is past the last finding. "),
-                        a("Go to the first page").withHref(formatUrl(query, state, 0))))
-                .withClass("empty")
-            : each(renderTable(page.findings(), kind, "findings"), renderPager(query, state, page)),
-        anomalies.findings().isEmpty() ? text("") : renderAnomalies(query, anomalies));
+        PageLayout.renderLive(
+            "rows",
+            page.findings().isEmpty()
+                ? (page.matchCount() == 0
+                        ? p("No finding matches.")
+                        : p(
+                            text("This page is past the last finding. "),
+                            a("Go to the first page").withHref(formatUrl(query, state, 0))))
+                    .withClass("empty")
+                : each(
+                    renderTable(page.findings(), kind, "findings"),
+                    renderPager(query, state, page)),
+            anomalies.findings().isEmpty() ? text("") : renderAnomalies(query, anomalies)));
   }
 
   private static String formatTab(FindingKind kind, FindingState state) {
@@ -161,7 +169,7 @@ public final class FindingListPage {
             !teams.isEmpty() || !query.owner().isEmpty(),
             label(text("Team"), renderTeams(teams, query.owner())))
         .condWith(
-            query.kind() == FindingKind.REPORT,
+            query.kind() == FindingKind.REPORT || query.harm() != null || query.severity() != null,
             label(text("Harm"), renderChoice("harm", Harm.values(), query.harm())),
             label(text("Severity"), renderChoice("severity", Severity.values(), query.severity())))
         .with(button("Filter"))

@@ -52,7 +52,10 @@ final class PageLayout {
         alerts.isEmpty() ? text("") : ul(each(alerts, alert -> li(alert))).withClass("alerts"));
   }
 
-  /** refresh.js replaces {@code content} with that of the same {@code id} on the coverage page. */
+  /**
+   * refresh.js replaces {@code content} with that of the same {@code id} on this page, if it is a
+   * list, or else on the coverage page.
+   */
   static DomContent renderLive(String id, DomContent... content) {
     return div(content).withId(id).withClass("live");
   }

@@ -172,6 +172,66 @@ class WebUiIT {
   }
 
   @Test
+  void findingWithTwoOutcomesShowsEachDecisionAndItsListFollows(@TempDir Path nodeDirectory)
+      throws IOException {
+    try (TestNode own = new TestNode(nodeDirectory, null)) {
+      own.seeder.addAnomaly("seats:1", "overdrawn");
+      own.seeder.addAnomaly("seats:1", "doubled");
+      browser.get(own.url + "/?state=anomaly");
+      followLink(By.cssSelector("#findings a"));
+      String findingUrl = browser.getCurrentUrl();
+
+      browser.findElement(By.name("reason")).sendKeys("soft limit");
+      browser.findElement(By.cssSelector("button[value=acceptable]")).click();
+      waitForText("Undo the decision");
+      assertThat(listTexts("main").get(0)).containsSubsequence("soft limit", "Undecided.");
+      browser.get(findingUrl);
+      assertThat(listTexts("main").get(0))
+          .containsSubsequence("Accept this outcome", "Decided as acceptable", "soft limit");
+
+      browser.get(own.url + "/?state=anomaly");
+      own.seeder.addAnomaly("stock:1", "overdrawn");
+      waitForRowCount(2);
+      waitForText("Undecided (2)");
+      browser.get(node.url);
+    }
+  }
+
+  @Test
+  void listOfAnomaliesShowsTheFilterThatItApplies() {
+    browser.get(node.url + "/?state=anomaly&severity=high");
+
+    assertThat(listTexts("select[name=severity] option:checked")).containsExactly("high");
+  }
+
+  @Test
+  void outcomesWithALongWordFitAWideWindow() {
+    openFirstFinding("text=stock:0");
+
+    assertThat(
+            browser.executeScript(
+                """
+                const cell = document.querySelector('td.actual');
+                for (const other of cell.parentElement.children) other.textContent = 'x'.repeat(200);
+                const panel = cell.closest('.panel');
+                return panel.scrollWidth - panel.clientWidth;
+                """))
+        .isEqualTo(0L);
+  }
+
+  @Test
+  void pastedRerunCommandsReplayADownloadedBundleIfTheExportFails() throws IOException {
+    openFirstFinding("text=stock:1");
+    String commands = listTexts("pre").get(0);
+    new Script(directory).runShell(commands.lines().findFirst().orElseThrow());
+
+    Script.Result result =
+        new Script(directory).runShell(commands.replace(" export rp-", " export rp-absent"));
+
+    assertThat(result.output()).as(result.errors()).matches("(?s)rp-\\w+ INCONCLUSIVE: .*");
+  }
+
+  @Test
   void candidatesAreListedApartFromReports() {
     browser.get(node.url + "/?text=cart");
     assertThat(listTexts(".empty")).containsExactly("No finding matches.");
