@@ -471,6 +471,8 @@ These are suspicions from reading the code, or single observations without a con
 | Collectors | Repairs slow to a quarter on busy collectors (`Replicator`), which could explain W23 |
 | Collectors | All collectors run `ExampleRepair` together every two minutes, which doubles their CPU |
 | Collectors | With two copies and 21 collectors on saturated cores, resent copies took over and batches were refused (once). Compare core-10 |
+| Reruns | A `fixed` report's signatures lose their queued jobs, which may hold another caller's race until that recurs (`ReplayTransitions.completeRerun`) |
+| Reruns | A later export of a report replaces the start-up calls of its earlier bundle (`StartupCallFiles`) |
 | Kafka | A real double charge after `max.poll.interval.ms` was `inconclusive` and blamed a lock (`rebalance-charge` of `cases/finds/messaging`, one run) |
 | Kafka | A correct listener with `Acknowledgment.nack(Duration)` got an anomaly with a balance that production never kept (`spring-nack`, two runs) |
 | Kafka | A correct `@RetryableTopic` listener was `inconclusive`, because the checker rejected the schedule (`spring-retry-topic`, one run) |

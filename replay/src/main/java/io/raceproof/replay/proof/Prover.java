@@ -138,14 +138,19 @@ public final class Prover {
           "The recorded requests are now taken to be ordered, so nothing ran on this build",
           "wait for a later occurrence");
     }
-    return verdict instanceof Verdict.Reproduced
-        ? new Repartitioning(testbed, stores, declarations)
+    if (verdict instanceof Verdict.Reproduced) {
+      try {
+        return new Repartitioning(testbed, stores, declarations)
             .applyTo(candidate)
             .map(moved -> prove(moved, bundle.proof(), withThirdActor))
-            .orElse(verdict)
-        : findDoubtOnReplicas(bundle, candidate, verdict, withThirdActor)
-            .or(() -> findDoubtOnClocks(bundle, candidate, verdict, withThirdActor))
             .orElse(verdict);
+      } catch (SandboxException failedPublisher) {
+        return failedPublisher.toVerdict();
+      }
+    }
+    return findDoubtOnReplicas(bundle, candidate, verdict, withThirdActor)
+        .or(() -> findDoubtOnClocks(bundle, candidate, verdict, withThirdActor))
+        .orElse(verdict);
   }
 
   private Optional<Verdict> findDoubtOnClocks(

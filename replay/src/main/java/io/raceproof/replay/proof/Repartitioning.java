@@ -4,6 +4,7 @@ import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.MessageLink;
 import io.raceproof.protocol.event.Operation;
+import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.run.RunStep;
@@ -23,6 +24,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Applies a fix in a publisher to a bundle whose actors are two deliveries, and so would never run
@@ -31,7 +33,7 @@ import java.util.Optional;
 record Repartitioning(Testbed testbed, StoreSet stores, Declarations declarations) {
   /**
    * Returns {@code candidate} with both deliveries on one partition, if the catalog's publishers
-   * now send them there.
+   * now send them there. Throws {@link SandboxException} if one of them fails to start.
    */
   Optional<Candidate> applyTo(Candidate candidate) {
     Planner planner = new Planner(candidate, declarations, testbed::canStartService);
@@ -67,8 +69,16 @@ record Repartitioning(Testbed testbed, StoreSet stores, Declarations declaration
                     candidate.missingEvidence()));
   }
 
-  /** Publishers that cannot run are taken to be unchanged. */
+  /**
+   * Publishers that the catalog lacks, or that their recording cannot drive, count as unchanged.
+   */
   private boolean sharesQueueNow(ReplayPlan publishers, List<Event> recordedPublishes) {
+    Set<Origin> origins = publishers.liveSet().getOrigins();
+    if (!recordedPublishes.stream().allMatch(publishers.liveSet()::contains)
+        || !origins.stream().map(Origin::service).allMatch(testbed::canStartService)) {
+      return false;
+    }
+    testbed.startProcesses(origins);
     try {
       RunContext context = RunContext.start(testbed, stores, publishers, false);
       List<Event> publishes =

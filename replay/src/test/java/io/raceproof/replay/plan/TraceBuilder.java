@@ -70,7 +70,7 @@ public final class TraceBuilder {
   }
 
   /** Moves the events so far to a process of {@code service}. */
-  TraceBuilder setService(String service) {
+  public TraceBuilder setService(String service) {
     events.replaceAll(event -> event.withOrigin(new Origin(traceId, service, "", "")));
     return this;
   }
@@ -102,6 +102,12 @@ public final class TraceBuilder {
                 new Operation(
                     Protocol.REDIS, STORE, delivery.toBytes(), Bytes.EMPTY, Completion.REPLIED)));
     return setMessage(delivery.getMessageLinks().get(0));
+  }
+
+  /** As {@link #setMessage(long)}, with a broker's {@code operation}. */
+  public TraceBuilder setMessage(Operation operation, MessageLink link) {
+    events.set(events.size() - 1, getLastEvent().withOperation(operation));
+    return setMessage(link);
   }
 
   private TraceBuilder setMessage(MessageLink link) {
