@@ -158,6 +158,11 @@ final class JobSelector {
     recent.recordVerdict(state, job, verdict, duration, now);
   }
 
+  void recordYield(ControllerState state, Job job, Instant now) {
+    leases.markYielded(job.id());
+    index.updateSites(state, job, now);
+  }
+
   /** Follows the end of the job's last lease, or of its backoff. */
   void recordRelease(ControllerState state, Job job, Instant now) {
     recent.recordRelease(state, job);

@@ -245,6 +245,15 @@ final class LeaseService implements ReplayQueue {
         });
   }
 
+  @Override
+  public void yieldJob(String workerId, long jobId) {
+    access.runLocked(
+        state ->
+            findQueuedJobId(state, jobId)
+                .flatMap(state.getJobs()::findJob)
+                .ifPresent(job -> selector.recordYield(state, job, access.getTime())));
+  }
+
   private Map<String, Duration> getDowntimes(ControllerState state, Instant now) {
     if (downtimes == null) {
       downtimes = state.getRoster().getDowntimes(now);

@@ -2,7 +2,7 @@ package io.raceproof.controller.leader;
 
 import io.raceproof.controller.state.Job;
 import io.raceproof.controller.state.JobTable;
-import io.raceproof.protocol.witness.Anomaly;
+import io.raceproof.controller.state.Priority;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -48,8 +48,8 @@ final class LeaseTable {
   private record Expiries(int count, Instant retryAt) {}
 
   private final Map<Long, LeasedJob> leasedJobs = new LinkedHashMap<>();
-  private final Map<RecentReplays.SitePair, List<Anomaly>> runningAnomaliesBySites =
-      new HashMap<>();
+  private final Map<RecentReplays.SitePair, List<Job>> runningJobsBySites = new HashMap<>();
+  private final Set<Long> yieldedJobIds = new HashSet<>();
   private final Map<Long, Expiries> expiries = new HashMap<>();
   private final Map<Long, Job> backingOffJobs = new HashMap<>();
   private final Deque<Duration> proofDurations = new ArrayDeque<>();
@@ -80,11 +80,21 @@ final class LeaseTable {
 
   /**
    * Whether a running job has the sites of {@code job}, and an anomaly at least as strong. One with
-   * a weaker anomaly may end in a proof that production did not witness, which makes no report.
+   * a weaker anomaly may end in a proof that production did not witness, which makes no report. One
+   * that has yielded may be a near miss, so it does not count for an untested anomaly.
    */
   boolean hasRunningSites(Job job) {
-    return runningAnomaliesBySites.getOrDefault(RecentReplays.SitePair.of(job), List.of()).stream()
-        .anyMatch(anomaly -> anomaly.compareTo(job.witness().anomaly()) <= 0);
+    return runningJobsBySites.getOrDefault(RecentReplays.SitePair.of(job), List.of()).stream()
+        .filter(
+            running ->
+                job.priority() != Priority.NEW_ANOMALY || !yieldedJobIds.contains(running.id()))
+        .anyMatch(running -> running.witness().anomaly().compareTo(job.witness().anomaly()) <= 0);
+  }
+
+  void markYielded(long jobId) {
+    if (isLeased(jobId)) {
+      yieldedJobIds.add(jobId);
+    }
   }
 
   Optional<Lease> findLease(long jobId, String workerId) {
@@ -103,9 +113,9 @@ final class LeaseTable {
   /** Starts or renews a lease. */
   void extendLease(Job job, String workerId, Map<String, Long> fingerprints, Instant now) {
     if (!isLeased(job.id())) {
-      runningAnomaliesBySites
+      runningJobsBySites
           .computeIfAbsent(RecentReplays.SitePair.of(job), sites -> new ArrayList<>())
-          .add(job.witness().anomaly());
+          .add(job);
     }
     leasedJobs
         .computeIfAbsent(job.id(), unused -> new LeasedJob(job, new HashMap<>()))
@@ -126,11 +136,12 @@ final class LeaseTable {
   void releaseJob(Job job) {
     LeasedJob leased = leasedJobs.remove(job.id());
     if (leased != null) {
-      runningAnomaliesBySites.computeIfPresent(
+      yieldedJobIds.remove(job.id());
+      runningJobsBySites.computeIfPresent(
           RecentReplays.SitePair.of(job),
-          (sites, anomalies) -> {
-            anomalies.remove(leased.job.witness().anomaly());
-            return anomalies.isEmpty() ? null : anomalies;
+          (sites, jobs) -> {
+            jobs.remove(leased.job);
+            return jobs.isEmpty() ? null : jobs;
           });
     }
   }

@@ -163,6 +163,22 @@ class JobOrderTest {
   }
 
   @Test
+  void untestedAnomalyDoesNotWaitForTheLongSearchOfANearMiss() throws IOException {
+    leader.reportWorker(TestLeader.WORKER, 1);
+    leader.submitWitness(createWitness(1, 1, Anomaly.SHARED_CHECK));
+    ReplayJob nearMiss = leader.leaseJob();
+    leader.submitWitness(createWitness(1, 1, Anomaly.SHARED_CHECK));
+    Witness lastUnit = createWitness(1, 2, Anomaly.SHARED_CHECK);
+    leader.submitWitness(lastUnit);
+    assertThat(leader.leaseJob()).isNull();
+
+    leader.getService(ReplayQueue.class).yieldJob(TestLeader.WORKER, nearMiss.jobId());
+
+    assertThat(refuteJob()).isEqualTo(lastUnit);
+    assertThat(leader.leaseJob()).isNull();
+  }
+
+  @Test
   void proofOverridesTheHintForItsCode() throws IOException {
     submitJob(createAnomaly(1), Samples.SERVICE, LIKELY_HARMLESS);
     leader.completeJob(leader.leaseJob(), Samples.createConfirmed("cause"));

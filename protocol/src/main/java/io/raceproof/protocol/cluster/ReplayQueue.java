@@ -34,6 +34,13 @@ public interface ReplayQueue {
   default void previewProof(String workerId, long jobId, Proof proof, Candidate candidate)
       throws IOException {}
 
+  /**
+   * Tells that production's order gave the running job no proof, and that a long search follows.
+   * Other anomalies of its sites then need not wait for it. A queue may ignore the call, and a
+   * controller of an earlier release refuses it.
+   */
+  default void yieldJob(String workerId, long jobId) throws IOException {}
+
   void completeJob(String workerId, long jobId, Verdict verdict, ReplayInputs inputs)
       throws IOException;
 }

@@ -17,6 +17,7 @@ import java.util.List;
   @JsonSubTypes.Type(HostMessage.ImageQuery.class),
   @JsonSubTypes.Type(HostMessage.ChunkQuery.class),
   @JsonSubTypes.Type(HostMessage.DismissalQuery.class),
+  @JsonSubTypes.Type(HostMessage.Yield.class),
   @JsonSubTypes.Type(HostMessage.NewDismissal.class),
   @JsonSubTypes.Type(HostMessage.EarlyProof.class)
 })
@@ -26,6 +27,7 @@ public sealed interface HostMessage
         HostMessage.ImageQuery,
         HostMessage.ChunkQuery,
         HostMessage.DismissalQuery,
+        HostMessage.Yield,
         HostMessage.NewDismissal,
         HostMessage.EarlyProof {
   /** Interrupts a job until the worker sends {@link HostRequest.SupplyReaders}. */
@@ -39,6 +41,9 @@ public sealed interface HostMessage
 
   /** Interrupts a job until the worker sends {@link HostRequest.SupplyDismissal}. */
   record DismissalQuery(long planHash) implements HostMessage {}
+
+  /** Interrupts a job until the worker sends {@link HostRequest.Resume}. */
+  record Yield() implements HostMessage {}
 
   /** Gets no answer. It is sent at once, because the job may be preempted in a later search. */
   record NewDismissal(long planHash, DismissalStore.Dismissal dismissal) implements HostMessage {}

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(HostRequest.SupplyChunk.class),
   @JsonSubTypes.Type(HostRequest.ReplaceBuilds.class),
   @JsonSubTypes.Type(HostRequest.SupplyDismissal.class),
+  @JsonSubTypes.Type(HostRequest.Resume.class),
   @JsonSubTypes.Type(HostRequest.SetArchives.class)
 })
 public sealed interface HostRequest {
@@ -79,6 +80,9 @@ public sealed interface HostRequest {
 
   /** Answers a {@link HostMessage.DismissalQuery}. */
   record SupplyDismissal(DismissalStore.@Nullable Dismissal dismissal) implements HostRequest {}
+
+  /** Answers a {@link HostMessage.Yield}. */
+  record Resume() implements HostRequest {}
 
   record CheckService(String service) implements HostRequest {}
 

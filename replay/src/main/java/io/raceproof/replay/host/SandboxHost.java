@@ -105,6 +105,7 @@ public final class SandboxHost {
                 Path.of(settings.scratchDirectory()), catalog, builds::listClassPaths));
     testbed = new LocalTestbed(settings.withCatalog(catalog), stores, worker, builds);
     stores.setRouteListener(testbed.getRouter()::addRoute);
+    testbed.setYieldAction(worker::yieldToProofs);
     dismissals = worker.openDismissals(this::hasLostProcess);
   }
 

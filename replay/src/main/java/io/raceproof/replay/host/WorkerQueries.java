@@ -67,6 +67,10 @@ record WorkerQueries(JsonPipe pipe, BlockingQueue<HostRequest> requests)
     };
   }
 
+  void yieldToProofs() {
+    var unused = (HostRequest.Resume) sendQuery(new HostMessage.Yield());
+  }
+
   synchronized void sendMessage(HostMessage message) {
     try {
       pipe.writeMessage(message);

@@ -34,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  * thread-safe.
  */
 public final class Prover {
+  private static final int MAX_NARROW_PROCESS_COUNT = 8;
+
   private static final Verdict ORDERED =
       new Verdict.Ordered(
           "The accesses did not overlap, and their trace, a client or a dependency may impose their order");
@@ -347,6 +349,9 @@ public final class Prover {
                     // An anomaly is often a harm, whose proof would wait for a second start.
                     testbed.preferFreshProcesses(slice.liveSet().getOrigins());
                   }
+                  if (options.recordedBuild() && isWideSearch(slice)) {
+                    testbed.yieldToProofs();
+                  }
                   return explorer.explorePlan(slice, options);
                 },
                 unprovenHarms::contains)
@@ -359,6 +364,12 @@ public final class Prover {
       lastPlanSelector = lastPlanSelector.andThen(variant -> variant.withScope(scope));
     }
     return result;
+  }
+
+  /** Such a search follows one in production's order that found no proof. */
+  private static boolean isWideSearch(ReplayPlan slice) {
+    return slice.liveSet().getScope() == Scope.FEASIBLE_ORDER
+        && slice.liveSet().getOrigins().size() > MAX_NARROW_PROCESS_COUNT;
   }
 
   /** The key's other conflicts, such as those between its writes, have witnesses of their own. */

@@ -167,6 +167,10 @@ final class HostProcess implements AutoCloseable {
     if (query instanceof HostMessage.ChunkQuery chunk) {
       return readChunk(chunk);
     }
+    if (query instanceof HostMessage.Yield) {
+      sources.yieldAction().run();
+      return new HostRequest.Resume();
+    }
     if (query instanceof HostMessage.DismissalQuery plan) {
       return new HostRequest.SupplyDismissal(
           sources.dismissals().findDismissal(plan.planHash()).orElse(null));

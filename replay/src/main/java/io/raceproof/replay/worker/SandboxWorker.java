@@ -19,7 +19,9 @@ import io.raceproof.protocol.finding.Reporting;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.io.Timeline;
+import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.Candidate;
+import io.raceproof.protocol.witness.ConflictSummary;
 import io.raceproof.protocol.witness.Witness;
 import io.raceproof.replay.host.HostMessage;
 import io.raceproof.replay.host.RecordedBuilds;
@@ -72,6 +74,9 @@ public final class SandboxWorker implements AutoCloseable {
   private static final long HOST_RETRY_INTERVAL_MILLIS = 5000;
   private static final int MAX_DELIVERY_ATTEMPTS = 60;
   private static final int MAX_PREVIEW_ATTEMPTS = 16;
+
+  /** Counts against the job's timeout, which is at least four times as long. */
+  private static final Duration YIELD_TIMEOUT = Duration.ofMinutes(1);
 
   private final String workerId;
   private final ReplayQueue queue;
@@ -260,7 +265,8 @@ public final class SandboxWorker implements AutoCloseable {
                                 if (pauses.countLongPauses() == pauseCount) {
                                   previewProof(leased, slot, readers, early);
                                 }
-                              })))
+                              },
+                              () -> yieldJob(job, slot))))
               : rerunReport(job, job.bundle(), slot, readers);
       Set<SelectedBuild> selections = slot.getSelectedBuilds();
       if (!job.deployedDigests().isEmpty()) {
@@ -388,6 +394,19 @@ public final class SandboxWorker implements AutoCloseable {
     }
   }
 
+  private void yieldJob(ReplayJob job, Sandbox slot) {
+    try {
+      queue.yieldJob(workerId, job.jobId());
+    } catch (IOException | RuntimeException e) {
+      LOGGER.debug("the other jobs of its sites keep waiting for job " + job.jobId(), e);
+    }
+    try {
+      slots.yieldSlot(slot, YIELD_TIMEOUT);
+    } catch (InterruptedException closing) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
   /** The leader refuses the preview of a speculative job until its candidate is final. */
   private void deliverPreview(ReplayJob job, Proof proof, Candidate candidate)
       throws IOException, InterruptedException {
@@ -471,6 +490,11 @@ public final class SandboxWorker implements AutoCloseable {
   }
 
   private void startJob(LeasedJob leased, Sandbox slot) {
+    if (leased.job.bundle() == null
+        && leased.candidate.witness().anomaly() != Anomaly.NONE
+        && !ConflictSummary.of(leased.candidate).hints().likelyHarmless()) {
+      slots.markProving(slot);
+    }
     leasedJobIds.put(slot, leased.job.jobId());
     waitingJobIds.remove(leased.job.jobId());
     startTask(() -> runJob(leased, slot));

@@ -14,16 +14,24 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * A worker's open sandboxes. One that minimizes a proof does not count against the slot count, for
- * up to half of the slots, so the next race need not wait for it. The sandboxes beyond that limit
- * stay warm while jobs wait and memory is spare. Thread-safe.
+ * A worker's open sandboxes. One that minimizes a proof or has yielded does not count against the
+ * slot count, for up to half of the slots, so the next race need not wait for it. The sandboxes
+ * beyond that limit stay warm while jobs wait and memory is spare. Thread-safe.
  */
 final class SlotPool {
+  /** A validation starts many processes at once, and so uses the cores of this many slots. */
+  private static final int SLOTS_PER_PROOF = 4;
+
   private final int slotCount;
   private final Supplier<Sandbox> slotFactory;
   private final BooleanSupplier spareMemory;
   private final Set<Sandbox> openSlots = new HashSet<>();
-  private final Set<Sandbox> minimizingSlots = new HashSet<>();
+
+  /** Those that minimize a proof or have yielded. */
+  private final Set<Sandbox> backgroundSlots = new HashSet<>();
+
+  /** The others that replay an anomaly which is not likely harmless. */
+  private final Set<Sandbox> provingSlots = new HashSet<>();
 
   /** These count against the limit until their jobs have ended. */
   private final Set<Sandbox> discardedSlots = new HashSet<>();
@@ -91,14 +99,42 @@ final class SlotPool {
     awaitCondition(() -> returnCount != previousCount, timeout);
   }
 
+  synchronized void markProving(Sandbox slot) {
+    provingSlots.add(slot);
+  }
+
   synchronized void markMinimizing(Sandbox slot) {
-    minimizingSlots.add(slot);
+    moveToBackground(slot);
+  }
+
+  /**
+   * Waits up to {@code timeout} while likely proofs need the cores. A job waits only once, and only
+   * if another sandbox can replace {@code slot} meanwhile.
+   */
+  synchronized void yieldSlot(Sandbox slot, Duration timeout) throws InterruptedException {
+    if (moveToBackground(slot)
+        && backgroundSlots.size() <= slotCount / 2
+        && spareMemory.getAsBoolean()) {
+      awaitCondition(
+          () ->
+              provingSlots.size() < Math.max(1, slotCount / SLOTS_PER_PROOF)
+                  || !openSlots.contains(slot),
+          timeout);
+    }
+  }
+
+  /** Returns false if {@code slot} was there already. */
+  private boolean moveToBackground(Sandbox slot) {
+    provingSlots.remove(slot);
     notifyAll();
+    return backgroundSlots.add(slot);
   }
 
   /** Notes that {@code slot} has ended its job, whether or not it gets another. */
   synchronized void finishJob(Sandbox slot) {
-    minimizingSlots.remove(slot);
+    backgroundSlots.remove(slot);
+    provingSlots.remove(slot);
+    notifyAll();
   }
 
   /**
@@ -138,8 +174,9 @@ final class SlotPool {
   void discardSlot(Sandbox slot) {
     synchronized (this) {
       openSlots.remove(slot);
-      minimizingSlots.remove(slot);
+      backgroundSlots.remove(slot);
       discardedSlots.add(slot);
+      notifyAll();
     }
     slot.close();
   }
@@ -164,6 +201,6 @@ final class SlotPool {
   }
 
   private int computeSlotLimit() {
-    return slotCount + Math.min(minimizingSlots.size(), slotCount / 2);
+    return slotCount + Math.min(backgroundSlots.size(), slotCount / 2);
   }
 }

@@ -1,15 +1,21 @@
 package io.raceproof.replay.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import io.raceproof.sandbox.isolation.Isolation;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SlotPoolTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final SandboxOptions OPTIONS =
       new SandboxOptions(
           2, Path.of("agent.jar"), Isolation.NONE, entry -> false, Duration.ZERO, List::of, null);
@@ -80,6 +86,39 @@ class SlotPoolTest {
     pool.returnSlot(first);
 
     assertThat(pool.listOpenSlots()).containsExactlyInAnyOrder(second, extra);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void yieldingSlotAdmitsAnotherJobAndWaitsForTheProof(boolean minimizes) throws Exception {
+    pool.markProving(first);
+    pool.markProving(second);
+    FutureTask<Boolean> yielding =
+        new FutureTask<>(
+            () -> {
+              pool.yieldSlot(first, TIMEOUT.multipliedBy(2));
+              return true;
+            });
+    Thread thread = new Thread(yielding);
+    thread.start();
+    assertThat(pool.awaitSlot(TIMEOUT)).isTrue();
+    await().atMost(TIMEOUT).until(() -> thread.getState() == Thread.State.TIMED_WAITING);
+
+    if (minimizes) {
+      pool.markMinimizing(second);
+    } else {
+      pool.finishJob(second);
+    }
+
+    assertThat(yielding).succeedsWithin(TIMEOUT);
+  }
+
+  @Test
+  void slotDoesNotWaitUnlessAnotherCanReplaceIt() {
+    pool.markProving(second);
+    spareMemory = false;
+
+    assertTimeoutPreemptively(TIMEOUT, () -> pool.yieldSlot(first, TIMEOUT.multipliedBy(2)));
   }
 
   @Test

@@ -71,6 +71,7 @@ public final class LocalTestbed implements Testbed {
 
   private Consumer<Event> eventListener = event -> {};
   private Consumer<Comparison> comparisonListener = comparison -> {};
+  private Runnable yieldAction = () -> {};
   private Map<Long, Duration> clockOffsets = Map.of();
 
   public LocalTestbed(
@@ -447,6 +448,17 @@ public final class LocalTestbed implements Testbed {
   /** {@code listener} receives each waiting and each completed operation, perhaps repeatedly. */
   public void setEventListener(Consumer<Event> listener) {
     eventListener = listener;
+  }
+
+  /** {@code action} implements {@link #yieldToProofs}. */
+  public void setYieldAction(Runnable action) {
+    yieldAction = action;
+  }
+
+  @Override
+  public void yieldToProofs() {
+    endRun();
+    yieldAction.run();
   }
 
   /** {@code listener} receives the comparisons of each run when it ends. */

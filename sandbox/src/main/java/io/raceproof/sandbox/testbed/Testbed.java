@@ -92,6 +92,11 @@ public interface Testbed {
   /** As {@link #restartProcesses()}, and uses idle cores to start spares for the next restarts. */
   void restartProcessesWithSpares();
 
+  /**
+   * Precedes a long search that rarely gives a report, and may wait for other sandboxes' proofs.
+   */
+  void yieldToProofs();
+
   /** Whether no assigned process has served a request. */
   boolean hasFreshProcesses();
 
