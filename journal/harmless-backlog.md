@@ -64,6 +64,21 @@ The captures have few callers for each handler, so the loose keys would share mo
 Assembling a candidate only once a slot is free was rejected again. A sampled class retains no log, so its stored candidate is what keeps it from being shed. The 3,592 candidates of the run that leased 177 were the queue filling up;
 a full queue admits one for each verdict.
 
+## What a run on 86 machines added
+
+It ran `73bf7f3c` with 1,900 live checkouts/s, generated traffic, and 36 slots on 48 cores. It reported 10 of 42 bugs.
+
+| Observation | Change |
+|---|---|
+| The deep jobs of four bugs, which were traced, all had a backup within 8 to 75 s, on workers whose cores were 88% busy. The loser ran on after the verdict | A backup also waits for 4 s for each process of the traces, up to 150 s. Under congestion it takes no slot that a backlog leaves free. The first verdict preempts the other replay |
+| Planted races without an anomaly were accepted after 160 to 180 s. They shared their limit on assemblies with thousands of cache fills | Classes whose code has a representative have a limit of their own |
+| Classes that this limit refused were accepted after up to 570 s, and retained every log for that long | With 256 deferred classes, such a class retains no log. New code still does, for 5 minutes |
+| Likely harmless jobs kept a quarter of the slots during a wave of bugs | They keep one in 16 |
+| All 28 observed proofs came from production's order. No search of over eight processes in any feasible order gave one, and each held a slot for minutes. The harmful occurrence of two bugs waited behind such a job for a near miss | That search frees its slot and its sites, and waits up to 60 s for the worker's other anomalies |
+| The median cache fill took 24 to 46 s from acceptance to the queue, and so did four bugs. A tenth took the whole horizon, and 25 findings lacked a known consumer's delivery | None. The fleet's consumers probably lagged, and a report must wait for them |
+
+Preempting a wide search was rejected, because it would start again from production's order. So was lowering its CPU priority: an unprivileged process cannot raise it again, and a starved step times out.
+
 ## The burst of shallow bugs
 
 One run of the 136-bug burst on 32 idle cores made 647 replays in 315 s, with 1,179 process starts for a catalog of six services. Waiting for them was a third of the slot time.

@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SearchMemoTest {
   private static final Verdict FIRST = new Verdict.Refuted("first search");
@@ -40,6 +42,18 @@ class SearchMemoTest {
     assertThat(searchAgain(ReaderSource.NONE, createPlan(8))).isEqualTo(SECOND);
     assertThat(createMemo(ReaderSource.NONE).obtainVerdict(createPlan(7), true, () -> SECOND))
         .isEqualTo(SECOND);
+  }
+
+  /** On a hit, which neither recording has, the handler may refuse only the second caller. */
+  @ParameterizedTest
+  @ValueSource(strings = {"/fill?exclusive=true&amount=5", "/fill?exclusive=false&amount=5000"})
+  void searchesAgainIfOnlyTheRequestsOfTheHandlersDiffer(String uri) {
+    String knownUri = "/fill?exclusive=false&amount=5";
+    createMemo(ReaderSource.NONE).obtainVerdict(createFills(knownUri), true, () -> FIRST);
+    SearchMemo memo = createMemo(ReaderSource.NONE);
+
+    assertThat(memo.obtainVerdict(createFills(knownUri), true, () -> SECOND)).isEqualTo(FIRST);
+    assertThat(memo.obtainVerdict(createFills(uri), true, () -> SECOND)).isEqualTo(SECOND);
   }
 
   @Test
@@ -111,6 +125,13 @@ class SearchMemoTest {
   private static ReplayPlan createPlan(long stock) {
     return TraceBuilder.planPair(
         createRequest(1, stock), createRequest(2, stock), Declarations.NONE);
+  }
+
+  private static ReplayPlan createFills(String uri) {
+    return TraceBuilder.planPair(
+        createRequest(1, 0).setExchange(uri, "ok"),
+        createRequest(2, 0).setExchange(uri, "ok"),
+        Declarations.NONE);
   }
 
   private static TraceBuilder createRequest(long traceId, long stock) {
