@@ -47,3 +47,52 @@ Versions in one group ran at the same time, once each, and cores differ by up to
 The 14 classes that went said that a log's pairs had been cut off. Its finding is `incomplete` anyway, because it has over ten blind writers. That finding now counts one occurrence for each write.
 
 The first guess was that pairing on counters took the time, as a review had said. An earlier fix had already ended that. Sessions, and the search for checks, had been on nobody's list.
+
+## Examples and lookups
+
+A lookup of a deep trace decompresses a batch of 600 events for each of its 27 services, to find 6 in each. So the number of lookups matters more than their code.
+
+| Cause | Change | What was measured |
+|---|---|---|
+| Second copies rotate over all peers, so all 42 collectors fetched and stored all 45,000 sites, and then listed each other's every two minutes | A collector announces its examples, and skips a site that two others hold. Idle repair rounds are staggered | Not measured alone |
+| All collectors select the same first traces, so no announcement arrived in time | A backlog is fetched in random order | Among 16 collectors, 85% of the batch reads had repeated an earlier one |
+| A push to a log looks like a publish without a delivery, so each trace was fetched and stored six times | Later attempts look up only the message | `ExampleServiceTest`: one fetch |
+| A candidate waits 5 s for such a delivery. Its budget holds about ten deep candidates, and the others discarded and fetched their traces in every round | Behind a backlog, a sampled class starts after that wait | 1.2 rounds per candidate afterwards. Not counted before |
+| Many witnesses share a slow request or a related trace | A cache of the events found, by batch and id | Before it, 67% of the reads were repeats. Lookups fell from 28% of three collectors' samples to about 17%, in one run each |
+
+| Not built | Why |
+|---|---|
+| Sample only the batches that a collector owns | A trace crosses 27 services, so it would still need nearly every flow, and the second example would wait for a repair |
+| Two owners per site, by hashing | A rare site's only batch may reach neither |
+| A cache of whole traces where candidates are assembled | It saves the replies too, but each collector would fill its own |
+| A lower gzip level for candidates and examples | 1 ms instead of 2 for a trace, at 31% more bytes |
+
+Announcements are withheld while any collector is of an earlier release, because it might relay one. Jobs, and sites with several key patterns, are still sampled by everyone.
+
+## Costs per peer
+
+With 42 collectors, the thread that acknowledges took 31% of a core at 140,000 events/s, against 6% in a cluster of three. That run's lookups were at their limit, and each is 84 messages.
+A profile of 24 nearly idle collectors in one JVM was flat: `epoll`, socket calls, and about an eighth in waking workers. Rounds and views now reach their workers in groups, at most every 20 ms, and a lookup without a match needs no worker.
+Neither was measured alone, and one machine cannot show their gain.
+
+The generator also found a quadratic cost. A late emitter's in-flight keys were merged into one defect by copying the set for each key, which took 20% of four overloaded collectors' samples. The old generator's seals list no keys.
+
+## Roofline
+
+With the unit costs of [the earlier rounds](collector-performance.md#second-round), for an event of 53 bytes and 0.4 accesses:
+
+| Work | Per event |
+|---|---|
+| TCP and AES-GCM: 53 bytes three times and 30 shuffled bytes twice, at 0.85 ns | 0.19 µs |
+| Two wake-ups per batch of 600 events, at 39 µs | 0.13 µs |
+| Two synced writes, at 1 ns per byte | 0.11 µs |
+| The shard, at 250 ns per access | 0.10 µs |
+| Total | 0.53 µs |
+| With 42 collectors, a write and a read per peer and tick | 0.75 µs |
+
+Candidates come on top, and follow the sandboxes instead of the events. One has nine traces, so about 30 ms go to decompression alone unless they are cached.
+
+## Checks
+
+A rolling upgrade of four collectors from `16e159c7` under this traffic analyzed all 840,899 acknowledged events, and found all 110 planted conflicts.
+A fleet run of ten rows, with a new seed, gave each of its 11 bugs and 31 correct flows the expected verdict.
