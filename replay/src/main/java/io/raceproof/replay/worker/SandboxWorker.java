@@ -53,8 +53,6 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -215,22 +213,7 @@ public final class SandboxWorker implements AutoCloseable {
   }
 
   private Sandbox takeSlot(Candidate candidate) {
-    return slots.takeSlot(listConflictServices(candidate), listServices(candidate));
-  }
-
-  /** Every replay runs these, and that of an inert key no others. */
-  private static Set<String> listConflictServices(Candidate candidate) {
-    return Stream.of(candidate.witness().first(), candidate.witness().second())
-        .flatMap(id -> candidate.findEvent(id).stream())
-        .map(event -> event.origin().service())
-        .collect(Collectors.toSet());
-  }
-
-  private static Set<String> listServices(Candidate candidate) {
-    return candidate.traces().stream()
-        .flatMap(trace -> trace.events().stream())
-        .map(event -> event.origin().service())
-        .collect(Collectors.toSet());
+    return slots.takeSlot(SlotPreference.of(candidate));
   }
 
   private void runJob(LeasedJob leased, Sandbox slot) throws InterruptedException {

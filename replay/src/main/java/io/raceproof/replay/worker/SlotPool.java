@@ -72,25 +72,15 @@ final class SlotPool {
     return true;
   }
 
-  /**
-   * Takes the idle slot with the most warm {@code requiredServices}, and then the most warm {@code
-   * otherServices}. Opens a new one if none is idle.
-   */
-  synchronized Sandbox takeSlot(Set<String> requiredServices, Set<String> otherServices) {
+  /** Takes the idle slot whose warm services rank highest, or opens a new one if none is idle. */
+  synchronized Sandbox takeSlot(Comparator<Set<String>> warmServiceOrder) {
     Sandbox selected =
         idleSlots.stream()
-            .max(
-                Comparator.comparingLong(
-                        (Sandbox slot) -> countWarmServices(slot, requiredServices))
-                    .thenComparingLong(slot -> countWarmServices(slot, otherServices)))
+            .max(Comparator.comparing(Sandbox::getWarmServices, warmServiceOrder))
             .orElseGet(slotFactory);
     idleSlots.remove(selected);
     openSlots.add(selected);
     return selected;
-  }
-
-  private static long countWarmServices(Sandbox slot, Set<String> services) {
-    return slot.getWarmServices().stream().filter(services::contains).count();
   }
 
   /** Waits up to {@code timeout} for a slot to end its job, which may make other jobs leasable. */

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SlotPoolTest {
+  private static final SlotPreference ANY_SLOT = new SlotPreference(Set.of(), Set.of(), false);
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final SandboxOptions OPTIONS =
       new SandboxOptions(
@@ -22,8 +23,8 @@ class SlotPoolTest {
 
   private boolean spareMemory = true;
   private final SlotPool pool = new SlotPool(2, () -> new Sandbox(OPTIONS), () -> spareMemory);
-  private final Sandbox first = pool.takeSlot(Set.of(), Set.of());
-  private final Sandbox second = pool.takeSlot(Set.of(), Set.of());
+  private final Sandbox first = pool.takeSlot(ANY_SLOT);
+  private final Sandbox second = pool.takeSlot(ANY_SLOT);
 
   @Test
   void minimizationAdmitsAnotherJobForUpToHalfOfTheSlots() throws InterruptedException {
@@ -33,7 +34,7 @@ class SlotPoolTest {
     pool.markMinimizing(second);
 
     assertThat(pool.awaitSlot(Duration.ZERO)).isTrue();
-    assertThat(pool.takeSlot(Set.of(), Set.of())).isNotIn(first, second);
+    assertThat(pool.takeSlot(ANY_SLOT)).isNotIn(first, second);
     assertThat(pool.awaitSlot(Duration.ZERO)).isFalse();
   }
 
@@ -51,10 +52,10 @@ class SlotPoolTest {
     pool.markMinimizing(first);
     pool.finishJob(first);
     pool.returnSlot(first);
-    assertThat(pool.takeSlot(Set.of(), Set.of())).isSameAs(first);
+    assertThat(pool.takeSlot(ANY_SLOT)).isSameAs(first);
 
     pool.markMinimizing(first);
-    Sandbox extra = pool.takeSlot(Set.of(), Set.of());
+    Sandbox extra = pool.takeSlot(ANY_SLOT);
     pool.finishJob(first);
     pool.returnSlot(first);
     pool.closeSurplusSlots();
@@ -65,7 +66,7 @@ class SlotPoolTest {
   @Test
   void nextMinimizationReusesTheSurplusSlot() throws InterruptedException {
     pool.markMinimizing(first);
-    var unused = pool.takeSlot(Set.of(), Set.of());
+    var unused = pool.takeSlot(ANY_SLOT);
     pool.finishJob(first);
     pool.returnSlot(first);
     assertThat(pool.awaitSlot(Duration.ZERO)).isFalse();
@@ -73,13 +74,13 @@ class SlotPoolTest {
     pool.markMinimizing(second);
 
     assertThat(pool.awaitSlot(Duration.ZERO)).isTrue();
-    assertThat(pool.takeSlot(Set.of(), Set.of())).isSameAs(first);
+    assertThat(pool.takeSlot(ANY_SLOT)).isSameAs(first);
   }
 
   @Test
   void surplusSlotClosesAtOnceWithoutSpareMemory() {
     pool.markMinimizing(first);
-    Sandbox extra = pool.takeSlot(Set.of(), Set.of());
+    Sandbox extra = pool.takeSlot(ANY_SLOT);
     spareMemory = false;
     pool.finishJob(first);
 
