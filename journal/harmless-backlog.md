@@ -57,6 +57,7 @@ The captures have few callers for each handler, so the loose keys would share mo
 |---|---|
 | A worker gets the likely harmless jobs of its running services in 30 leases of 31 | A start then serves all queued jobs of its service. The jobs of one pair of traces also meet one worker's memo |
 | The worker picks the slot that runs the conflict's service | It counted all services of both checkouts, of which a single-key replay runs one or two |
+| If no slot runs that service, the emptiest one starts it | The slots that the backlog left free otherwise stayed cold, and the next row never applied |
 | Such a job may take a reserved slot while no new anomaly runs | It ends within a second, so a quarter of the slots idled for nothing |
 | A slot that ends its job wakes the dispatcher | A job without a run takes less than the 100 ms between polls |
 | An expiring sample is assembled if the last minute's verdicts would reach it in 5 minutes | The fixed limit of 2,048 jobs shed classes that a fast queue would have reached |
@@ -70,7 +71,7 @@ It ran `73bf7f3c` with 1,900 live checkouts/s, generated traffic, and 36 slots o
 
 | Observation | Change |
 |---|---|
-| The deep jobs of four bugs, which were traced, all had a backup within 8 to 75 s, on workers whose cores were 88% busy. The loser ran on after the verdict | A backup also waits for 4 s for each process of the traces, up to 150 s. Under congestion it takes no slot that a backlog leaves free. The first verdict preempts the other replay |
+| Four bugs were traced, and each had a job with a backup after 12 to 25 s, on workers whose cores were 88% busy. The loser ran on after the verdict | A backup also waits for 4 s for each process of the traces, up to 150 s. Under congestion it takes no slot that a backlog leaves free. The first verdict preempts the other replay |
 | Planted races without an anomaly were accepted after 160 to 180 s. They shared their limit on assemblies with thousands of cache fills | Classes whose code has a representative have a limit of their own |
 | Classes that this limit refused were accepted after up to 570 s, and retained every log for that long | With 256 deferred classes, such a class retains no log. New code still does, for 5 minutes |
 | Likely harmless jobs kept a quarter of the slots during a wave of bugs | They keep one in 16 |
