@@ -5,5 +5,5 @@
 - **Cause, from reading:** `ConfigurationSource` throws at a start, and the last valid configuration is not stored.
 - **Fix:** A node keeps its last valid configuration in its data directory, and starts with that and the usual alert if the same main file is invalid.
 - **Not chosen:** Skipping the invalid file, which would lift its suppressions and decisions.
-- **Cost:** The data directory has a private copy of the configuration's secrets. A node with an empty data directory, such as a new worker's pod, still exits.
+- **Cost:** The copy holds the catalog's secrets, which no data directory had before, so it is encrypted with the peer token. A node with a new token or an empty data directory, such as a new worker's pod, still exits.
 - **Tests:** `ConfigurationParserTest`, `finds/operator/restart-with-invalid-include`.

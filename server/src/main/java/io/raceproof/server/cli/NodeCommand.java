@@ -4,10 +4,13 @@ import io.raceproof.controller.raft.Voter;
 import io.raceproof.protocol.cluster.Member;
 import io.raceproof.protocol.cluster.Role;
 import io.raceproof.server.config.ConfigurationSource;
+import io.raceproof.server.config.LastValidConfiguration;
 import io.raceproof.server.config.TextFiles;
 import io.raceproof.server.local.Installation;
 import io.raceproof.server.node.Node;
 import io.raceproof.server.node.NodeOptions;
+import io.raceproof.server.security.Credentials;
+import io.raceproof.server.security.TokenKind;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -129,15 +132,23 @@ final class NodeCommand implements Callable<Integer> {
     NodeOptions options = createOptions();
     ConfigurationSource configuration =
         new ConfigurationSource(
-            configurationFile,
-            Installation.getCurrent().getLocalCatalog(),
-            options.dataDirectory());
+            configurationFile, Installation.getCurrent().getLocalCatalog(), locateCopy(options));
     Node node = Node.start(options, configuration);
     configuration.keepCopy();
     Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
     // Only a signal ends the process.
     Thread.currentThread().join();
     return Main.EXIT_OK;
+  }
+
+  private @Nullable LastValidConfiguration locateCopy(NodeOptions options) {
+    Credentials credentials = options.network().credentials();
+    return configurationFile == null
+        ? null
+        : new LastValidConfiguration(
+            options.dataDirectory(),
+            configurationFile,
+            credentials == null ? "" : credentials.readToken(TokenKind.PEER));
   }
 
   private NodeOptions createOptions() {

@@ -34,18 +34,12 @@ public final class ConfigurationSource {
     this(file, localCatalog, null);
   }
 
-  /**
-   * If the files are invalid, starts with the copy that {@link #keepCopy} left in {@code
-   * dataDirectory}.
-   */
+  /** If the files are invalid, starts with what {@link #keepCopy} left in {@code copy}. */
   public ConfigurationSource(
-      @Nullable Path file, LocalCatalog localCatalog, @Nullable Path dataDirectory) {
+      @Nullable Path file, LocalCatalog localCatalog, @Nullable LastValidConfiguration copy) {
     this.file = file;
     this.localCatalog = localCatalog;
-    copy =
-        file == null || dataDirectory == null
-            ? null
-            : new LastValidConfiguration(dataDirectory, file.toAbsolutePath().normalize());
+    this.copy = copy;
     try {
       current = parseFiles();
     } catch (IllegalArgumentException e) {

@@ -181,18 +181,23 @@ class ConfigurationParserTest {
   void restartWithInvalidFilesUsesTheLastValidConfiguration() throws IOException {
     Path file = Files.writeString(directory.resolve("file.yaml"), SAMPLE);
     LocalCatalog catalog = new LocalCatalog(directory.resolve("catalog"));
-    ConfigurationSource first = new ConfigurationSource(file, catalog, directory);
+    LastValidConfiguration copy = new LastValidConfiguration(directory, file, "token");
+    ConfigurationSource first = new ConfigurationSource(file, catalog, copy);
     first.keepCopy();
     Files.writeString(file, "supressions: []");
 
-    ConfigurationSource restarted = new ConfigurationSource(file, catalog, directory);
+    ConfigurationSource restarted = new ConfigurationSource(file, catalog, copy);
 
     assertThat(restarted.isValid()).isFalse();
     assertThat(restarted.getConfiguration()).isEqualTo(first.getConfiguration());
     assertThat(restarted.listWebhooks()).isEqualTo(first.listWebhooks());
-    assertThatThrownBy(
-            () -> new ConfigurationSource(directory.resolve("other.yaml"), catalog, directory))
-        .hasMessageContaining("other.yaml");
+    assertThat(new LastValidConfiguration(directory, file, "other token").readCopy()).isEmpty();
+    assertThat(
+            new LastValidConfiguration(directory, directory.resolve("other.yaml"), "token")
+                .readCopy())
+        .isEmpty();
+    assertThat(new String(Files.readAllBytes(directory.resolve("last-configuration")), UTF_8))
+        .doesNotContain("inventory");
     Files.writeString(file, "{}");
     assertThat(restarted.hasChanged()).isTrue();
   }
