@@ -33,6 +33,9 @@ public final class LiveSet {
   /** Up to this many processes start together, and a second exploration would cost more. */
   private static final int MAX_WHOLE_PROCESS_COUNT = 4;
 
+  /** The counters and caches of more hops multiply the schedules, in however few processes. */
+  private static final int MAX_WHOLE_ROUTE_COUNT = 8;
+
   /** A changed value that reaches this many stubs is taken to reach all later ones. */
   private static final int MAX_SINGLE_CALLEE_COUNT = 2;
 
@@ -89,7 +92,7 @@ public final class LiveSet {
   }
 
   boolean isSmall() {
-    return origins.size() <= MAX_WHOLE_PROCESS_COUNT;
+    return origins.size() <= MAX_WHOLE_PROCESS_COUNT && routes.size() <= MAX_WHOLE_ROUTE_COUNT;
   }
 
   private boolean isSeed(Event event) {

@@ -34,6 +34,32 @@ class LiveSetTest {
         .contains(liveSet.findLiveEntry(call).orElseThrow().origin());
   }
 
+  @Test
+  void slicesManyHopsInFewProcesses() {
+    assertThat(planHops(8).getScope()).isEqualTo(Scope.WHOLE);
+    assertThat(planHops(9).getScope()).isEqualTo(Scope.ANY_ORDER);
+  }
+
+  private static LiveSet planHops(int hopCount) {
+    return TraceBuilder.planPair(
+            createHops(1, hopCount), createHops(2, hopCount), Declarations.NONE)
+        .liveSet();
+  }
+
+  private static TraceBuilder createHops(long traceId, int hopCount) {
+    TraceBuilder trace = new TraceBuilder(traceId, 100, 140);
+    for (int index = 0; index < hopCount; index++) {
+      String name = "hop-" + (char) ('a' + index);
+      trace
+          .addCall(101 + index, 102 + index, "/" + name, "")
+          .addCallee(
+              "steps",
+              new TraceBuilder(traceId, 101 + index, 102 + index)
+                  .addAccess(101 + index, AccessType.INCREMENT, name, traceId));
+    }
+    return trace.addAccess(130, AccessType.WRITE, "stock", traceId);
+  }
+
   private static TraceBuilder createWrite(long traceId) {
     return new TraceBuilder(traceId, 100, 140).addAccess(130, AccessType.WRITE, "stock", traceId);
   }
