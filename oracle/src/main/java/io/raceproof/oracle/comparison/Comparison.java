@@ -425,8 +425,13 @@ public final class Comparison {
 
   /** Lists the differences from any reference, those in keys like the contested one first. */
   public List<Cell> listDifferences() {
+    return selectDifferences(cell -> true);
+  }
+
+  private List<Cell> selectDifferences(Predicate<Cell> selected) {
     return differences.values().stream()
         .flatMap(List::stream)
+        .filter(selected)
         .distinct()
         .sorted(
             Comparator.comparing(
@@ -486,7 +491,7 @@ public final class Comparison {
    * reference, or else none.
    */
   public List<Cell> findEvidence(Predicate<Cell> selected) {
-    List<Cell> cells = listDifferences().stream().filter(selected).toList();
+    List<Cell> cells = selectDifferences(selected);
     return differences.values().stream().anyMatch(each -> Collections.disjoint(each, cells))
         ? List.of()
         : cells;

@@ -10,6 +10,7 @@ import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.run.Run;
+import io.raceproof.protocol.run.StoreState;
 import io.raceproof.protocol.witness.ReaderSource;
 import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.schedule.LiveSetGrewException;
@@ -27,6 +28,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -166,7 +170,8 @@ record ReportValidation(
         new TrialJudge(
             context, references, createOptions(whole), new OtherRaces(context.plan(), null));
     RunDecisions decisions = new RunDecisions(whole.plan());
-    if (decisions.areRepeated(race.result().run(), whole.result().run())
+    if (!hasGeneratedValues(whole, references)
+        && decisions.areRepeated(race.result().run(), whole.result().run())
         && getCertificate().references().stream()
             .allMatch(
                 run -> decisions.areRepeated(run, references.getResult(run.actorOrder()).run()))) {
@@ -176,6 +181,19 @@ record ReportValidation(
       }
     }
     return judge.judgeRun(whole.schedule(), whole.result()).judgment();
+  }
+
+  /**
+   * Whether the harmful run leaves an entry that neither the proof's run nor a reference does, as
+   * with a database's own times. Unmasked, each would be a difference to explain.
+   */
+  private boolean hasGeneratedValues(ReproducedRace whole, ReferenceRuns references) {
+    Set<StoreState.Entry> known =
+        Stream.concat(references.listRuns().stream(), Stream.of(race.result().run()))
+            .flatMap(run -> run.finalState().entries().stream())
+            .collect(Collectors.toSet());
+    return whole.result().run().finalState().entries().stream()
+        .anyMatch(entry -> !known.contains(entry) && !whole.plan().ignoresOrderOf(entry.key()));
   }
 
   private Certificate getCertificate() {

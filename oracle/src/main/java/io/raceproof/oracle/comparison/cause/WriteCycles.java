@@ -80,11 +80,14 @@ public record WriteCycles(Comparison comparison) {
    * another actor's value.
    */
   private Optional<Violation> findDivergedCopy(List<Cell> cells) {
+    if (!comparison.areAllUnaware()) {
+      return Optional.empty();
+    }
+    List<Cell> differences = comparison.listDifferences();
     for (Cell cell : cells) {
-      for (Cell copy : comparison.listDifferences()) {
+      for (Cell copy : differences) {
         if (copy.isState()
             && !copy.getKey().equals(cell.getKey())
-            && comparison.areAllUnaware()
             && !comparison.findEvidence(List.of(cell, copy)::contains).isEmpty()
             && areCopies(cell, copy)) {
           List<Cell> pair = List.of(cell, copy);
