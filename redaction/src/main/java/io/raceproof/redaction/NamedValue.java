@@ -20,6 +20,9 @@ record NamedValue(Sensitivity sensitivity, int start, int end, boolean document)
   private static final int MAX_PADDING_LENGTH = 4;
   private static final int MAX_URL_PART_LENGTH = 2048;
 
+  /** Follows the label "Detail" in PostgreSQL's error for a violated constraint. */
+  private static final String FAILING_ROW_PREFIX = " Failing row contains (";
+
   private static final int MAX_WEBHOOK_PREFIX_LENGTH = 160;
   private static final Pattern WEBHOOK_PREFIX =
       Pattern.compile("(?i:hook)[\\w./:@-]*+$|/services/T\\w++/B\\w++$");
@@ -38,6 +41,9 @@ record NamedValue(Sensitivity sensitivity, int start, int end, boolean document)
     byte separator = text[index];
     if (!isSeparator(separator) || index + 1 == end) {
       return null;
+    }
+    if (separator == ':' && Ascii.hasPrefix(text, index + 1, end, FAILING_ROW_PREFIX)) {
+      return findFailingRow(text, index + 1 + FAILING_ROW_PREFIX.length(), end);
     }
     int nameEnd = index;
     while (nameEnd > Math.max(start, index - MAX_PADDING_LENGTH) && isPadding(text[nameEnd - 1])) {
@@ -60,6 +66,10 @@ record NamedValue(Sensitivity sensitivity, int start, int end, boolean document)
     }
     boolean segment =
         separator == '/' || (separator == ':' && nameEnd == index && valueStart == index + 1);
+    if (segment && separator == ':' && text[valueStart] == ':') {
+      // Spring's caches separate a key from the cache's name by two colons.
+      valueStart++;
+    }
     if (separator == '/' && isWebhookSecret(text, start, index, end)) {
       return findSegment(Sensitivity.LINK, text, index + 1, end);
     }
@@ -89,6 +99,18 @@ record NamedValue(Sensitivity sensitivity, int start, int end, boolean document)
     boolean prose =
         text[valueStart - 1] == ' ' && Shapes.countDigits(text, valueStart, valueEnd) == 0;
     return prose ? null : new NamedValue(sensitivity, valueStart, valueEnd);
+  }
+
+  /**
+   * The row has every column, and names none. Its values are not quoted, so any may hold a
+   * parenthesis.
+   */
+  private static NamedValue findFailingRow(byte[] text, int start, int end) {
+    int rowEnd = end - 1;
+    while (rowEnd >= start && text[rowEnd] != ')') {
+      rowEnd--;
+    }
+    return new NamedValue(Sensitivity.SECRET, start, rowEnd < start ? end : rowEnd);
   }
 
   /** Returns the start of the name with which {@code text[start, nameEnd)} ends. */

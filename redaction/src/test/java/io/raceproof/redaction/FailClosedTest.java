@@ -34,6 +34,19 @@ class FailClosedTest {
   private record Wrapper(Object content) implements Serializable {}
 
   @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ERROR: violates check constraint\n  Detail: Failing row contains (9, ann (admin), %s, -1).",
+        "{\"error\":\"violates check constraint\\n  Detail: Failing row contains (9, %s, -1).\"}",
+        "DETAIL: Failing row contains (9, %s"
+      })
+  void redactsTheRowInADatabaseError(String template) {
+    assertThat(redactor.redactText(template.formatted(PASSWORD)))
+        .contains("Failing row contains (")
+        .doesNotContain(PASSWORD);
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"limit (USD)", "zip/postal", "order #", "société", "active?", "\"a,b\""})
   void redactsACsvWithAnyColumnName(String column) {
     assertThat(redactor.redactText(column + ",password\n5," + PASSWORD + "\n"))

@@ -31,7 +31,12 @@ record KeyNames(Redactor redactor) {
 
   /** Whether any segment of {@code key} is the name of a credential. */
   boolean mayNameValue(Bytes key) {
-    return hasCredentialName(CodecStrings.decodeName(key).split(":", -1));
+    return hasCredentialName(splitSegments(key));
+  }
+
+  /** Two colons, as in the keys of Spring's caches, are one separator. */
+  private static String[] splitSegments(Bytes key) {
+    return CodecStrings.decodeName(key).replace("::", ":").split(":", -1);
   }
 
   private boolean hasCredentialName(String[] segments) {
@@ -44,7 +49,7 @@ record KeyNames(Redactor redactor) {
   }
 
   @Nullable Bytes findName(Bytes key, Role role, Bytes value) {
-    String[] segments = CodecStrings.decodeName(key).split(":", -1);
+    String[] segments = splitSegments(key);
     String name = findOuterName(segments);
     if (name == null || !redactor.isSensitiveField(name)) {
       String innerName = findInnerName(segments, value);
@@ -71,7 +76,7 @@ record KeyNames(Redactor redactor) {
       return field;
     }
     String fieldName = CodecStrings.decodeName(field);
-    String[] segments = CodecStrings.decodeName(key).split(":", -1);
+    String[] segments = splitSegments(key);
     boolean owner =
         segments[segments.length - 1].equals(keyName.toUtf8())
             && !hasId(segments)

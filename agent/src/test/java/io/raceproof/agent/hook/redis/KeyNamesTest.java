@@ -28,6 +28,7 @@ class KeyNamesTest {
     "SET auth:refresh_token:7, GET auth:refresh_token:7, Xq7Lm2Vt9RwXq7Lm2Vt9Rw",
     "SET auth:otp:ann, GET auth:otp:ann, 482913",
     "SET auth:pin:7, GET auth:pin:7, 4829",
+    "SET password::7, GET password::7, hunter2",
     "EVALSHA abc 1 otp:7, EVALSHA def 1 otp:7, 482913",
     "LPUSH user:7:password, LPOP user:7:password, Xq7Lm2Vt9Rw",
     "SADD user:7:api_key, SPOP user:7:api_key, Xq7Lm2Vt9Rw",
@@ -82,6 +83,17 @@ class KeyNamesTest {
     String field = "sessionAttr:" + "checkout.".repeat(packageCount) + "Settings.password";
 
     givesAWriteAndItsReadTheSameToken("HSET cart:7 " + field, "HGET cart:7 " + field, "hunter2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"apiKey::", "shop::apiKey::", "shop:resetToken::"})
+  void redactsTheSegmentAfterACacheName(String prefix) {
+    String secret = "Xq7Lm2Vt9RwXq7Lm2Vt9Rw";
+
+    assertThat(redactLastArgument("GET " + prefix + secret).toUtf8())
+        .startsWith(prefix)
+        .doesNotContain(secret);
+    assertThat(redactLastArgument("GET " + prefix + "7012").toUtf8()).isEqualTo(prefix + "7012");
   }
 
   @Test
