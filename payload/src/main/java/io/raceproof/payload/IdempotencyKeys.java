@@ -11,6 +11,9 @@ import java.util.stream.Stream;
 
 /** Finds the idempotency key of a call. */
 public final class IdempotencyKeys {
+  /** {@link Documents} escapes a string with these letters. */
+  private static final String JSON_NULL = "null";
+
   /** A value in a query or body. {@code path} joins its names by dots, without array indexes. */
   public record Field(String path, String value) {}
 
@@ -26,7 +29,7 @@ public final class IdempotencyKeys {
         declared.location() == Dependency.IdempotencyKey.Location.HEADER
             ? HttpHeader.findValue(request.headers(), declared.name()).stream().toList()
             : listKeyFields(request, declared).stream().map(Field::value).toList();
-    return values.stream().allMatch(String::isEmpty)
+    return values.stream().allMatch(String::isBlank)
         ? Optional.empty()
         : Optional.of(
             request.method()
@@ -39,7 +42,7 @@ public final class IdempotencyKeys {
 
   /**
    * Lists the fields that make up the key: those whose whole path is the declared name, or else all
-   * whose path ends in it.
+   * whose path ends in it. A null field is absent.
    */
   public static List<Field> listKeyFields(
       RecordedRequest request, Dependency.IdempotencyKey declared) {
@@ -54,9 +57,11 @@ public final class IdempotencyKeys {
             .toList();
     List<Field> exact =
         fields.stream().filter(field -> field.path.equals(declared.name())).toList();
-    return exact.isEmpty()
-        ? fields.stream().filter(field -> field.path.endsWith("." + declared.name())).toList()
-        : exact;
+    Stream<Field> named =
+        exact.isEmpty()
+            ? fields.stream().filter(field -> field.path.endsWith("." + declared.name()))
+            : exact.stream();
+    return named.filter(field -> !field.value.equals(JSON_NULL)).toList();
   }
 
   private static Stream<Field> streamFields(String path, Document document) {
