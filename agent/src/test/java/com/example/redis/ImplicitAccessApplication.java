@@ -36,6 +36,8 @@ public final class ImplicitAccessApplication {
           redis.keys("payment:7:*");
           sendRequest("/create");
         });
+    addRoute("/flush", Jedis::flushDB);
+    addRoute("/flush-all", Jedis::flushAll);
     addRoute("/promoted", redis -> redis.incr("promoted"));
     ExecutorService threads = Executors.newCachedThreadPool();
     server.setExecutor(threads);
@@ -44,6 +46,8 @@ public final class ImplicitAccessApplication {
     sendRequest("/scripts");
     sendRequest("/create");
     sendRequest("/check");
+    sendRequest("/flush");
+    sendRequest("/flush-all");
     try (Jedis redis = new Jedis(redisUri)) {
       redis.replicaof(redisUri.getHost(), redisUri.getPort());
       redis.replicaofNoOne();

@@ -243,6 +243,17 @@ final class ModelClient {
     execute(name, "DEL", () -> write(name, null, AccessType.DELETE, "OK"));
   }
 
+  /** Deletes the keys that start with {@code prefix}, and names none of them. */
+  void flush(String prefix) {
+    execute(
+        prefix + "*",
+        "FLUSH",
+        () -> {
+          store.deleteStrings(prefix);
+          return new Result(AccessType.DELETE, "OK");
+        });
+  }
+
   String getAndDelete(String name) {
     return execute(
         name, "GETDEL", () -> write(name, null, AccessType.UPDATE, store.getValue(name)));

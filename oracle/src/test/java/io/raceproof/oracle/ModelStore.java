@@ -119,4 +119,8 @@ final class ModelStore {
                             .toList()))));
     return new StoreState(entries);
   }
+
+  void deleteStrings(String prefix) {
+    strings.keySet().removeIf(key -> key.startsWith(prefix));
+  }
 }

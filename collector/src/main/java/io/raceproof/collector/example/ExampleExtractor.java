@@ -132,7 +132,9 @@ final class ExampleExtractor {
         KeyTemplate keys =
             event.operation().protocol().isDatabase()
                 ? KeyTemplate.ofTable(resource.key())
-                : inferTemplate(resource.key(), event.site().service(), inputs);
+                : job && resource.isPattern()
+                    ? KeyTemplate.ofPattern(resource.key())
+                    : inferTemplate(resource.key(), event.site().service(), inputs);
         if (job || access.type().isRead()) {
           examples.computeIfAbsent(
               new ReaderSite(

@@ -209,6 +209,14 @@ class ExampleServiceTest {
   }
 
   @Test
+  void jobThatSelectsKeysByAPatternIsAReaderOfEach() throws IOException {
+    Trace flush = startJob().access(AccessType.DELETE, "*").store();
+    startRequest("/prices").read("price:*").store();
+
+    assertThat(findTraces("price:7")).containsExactly(flush);
+  }
+
+  @Test
   void jobRunThatDidWorkOutranksLaterIdleRuns() throws IOException {
     startJob().read("due:1").store();
     Trace work = startJob().read("due:1").access(AccessType.WRITE, "index:1").store();

@@ -1,6 +1,7 @@
 package io.raceproof.protocol.event;
 
 import io.raceproof.protocol.codec.Hashing;
+import io.raceproof.protocol.config.Glob;
 import java.util.regex.Pattern;
 
 /**
@@ -46,6 +47,15 @@ public record Resource(String store, String key, String field) {
 
   public Resource withoutField() {
     return field.isEmpty() ? this : new Resource(store, key, "");
+  }
+
+  /** Whether this stands for all keys that match it, as {@code price:*} does. */
+  public boolean isPattern() {
+    return field.isEmpty() && key.contains("*");
+  }
+
+  public boolean selectsKey(Resource other) {
+    return isPattern() && store.equals(other.store) && new Glob(key).matches(other.key);
   }
 
   public boolean overlaps(Resource other) {

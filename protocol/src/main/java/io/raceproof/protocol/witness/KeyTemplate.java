@@ -15,16 +15,22 @@ import java.util.stream.IntStream;
  * also generalizes ids that are words.
  *
  * @param text a key in which {@code {}} stands for any id; for a {@code table}, the prefix of its
- *     rows and predicates
+ *     rows and predicates, or of the keys that a pattern selects
  */
 public record KeyTemplate(String text, boolean table) {
   private static final Pattern TOKEN = Pattern.compile("\\{}|[\\p{L}\\p{N}]+|.", Pattern.DOTALL);
+  private static final Pattern WILDCARD = Pattern.compile("[*?\\[]");
   private static final Pattern SEGMENT_BOUNDARY =
       Pattern.compile("(?<=[:/|#=&?,; ])|(?=[:/|#=&?,; ])");
 
   /** Returns the template of the table of a SQL row or predicate. */
   public static KeyTemplate ofTable(String key) {
     return new KeyTemplate(key.substring(0, key.indexOf(':') + 1), true);
+  }
+
+  /** Returns a template for at least the keys that a Redis {@code pattern} selects. */
+  public static KeyTemplate ofPattern(String pattern) {
+    return new KeyTemplate(WILDCARD.split(pattern, 2)[0], true);
   }
 
   /**

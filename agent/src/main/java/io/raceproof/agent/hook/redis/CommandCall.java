@@ -340,7 +340,11 @@ final class CommandCall implements RedisCall, ContentSource {
   private void addUndeclaredAccesses(
       RedisRequest recorded, UnaryOperator<Bytes> keyRedactor, List<Access> accesses) {
     for (int index = 0; index < request.commands().size(); index++) {
-      ScriptKeys keys = ScriptCache.findKeys(request.commands().get(index));
+      RedisCommand command = request.commands().get(index);
+      ScriptKeys keys = ScriptCache.findKeys(command);
+      if (keys.selectsKeys() || KeyspaceWrites.isFlush(command)) {
+        accesses.addAll(KeyspaceWrites.listAccesses(store, command, step.getTask().isJob()));
+      }
       if (keys.hasUnknownKey()) {
         AgentRuntime.getBackend().countUnwatched("redis", "key that a script computes");
       }

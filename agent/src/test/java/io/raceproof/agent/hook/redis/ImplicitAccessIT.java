@@ -76,6 +76,14 @@ class ImplicitAccessIT {
   }
 
   @Test
+  void flushDeletesEveryKeyOfItsDatabases() {
+    assertThat(describeAccesses("FLUSHDB", "FLUSHALL"))
+        .containsExactly(List.of("DELETE *"), List.of("DELETE *"));
+    assertThat(streamCommands("FLUSHALL").flatMap(event -> event.accesses().stream()))
+        .anyMatch(access -> access.resource().store().endsWith("/15"));
+  }
+
+  @Test
   void accessAfterAChangeOfIdentityIsRecordedUnderBoth() {
     String formerStore = streamCommands("KEYS").findFirst().orElseThrow().operation().target();
     Event last = streamCommands("INCR").reduce((earlier, later) -> later).orElseThrow();

@@ -269,7 +269,12 @@ public record Healing(Comparison comparison) {
                       bound.stream()
                           .filter(probe -> !probe.isJob() && isRecoveredBy(probe, cell, reference))
                           .findFirst()
-                          .flatMap(probe -> findRecovery(probe, bound, cell, reference)));
+                          .flatMap(probe -> findRecovery(probe, bound, cell, reference)))
+              .or(
+                  () ->
+                      new IndirectRepairs(comparison)
+                          .findRepair(cell, bound, reference)
+                          .filter(unused -> !recordsAmounts(cell, bound)));
       if (repair.isPresent()) {
         return repair;
       }

@@ -345,6 +345,7 @@ public record Probes(Comparison comparison) {
         .anyMatch(
             other ->
                 comparison.haveSamePattern(other, key)
+                    || other.selectsKey(key)
                     || Tokens.collectWords(other.key()).containsAll(names));
   }
 
@@ -415,10 +416,15 @@ public record Probes(Comparison comparison) {
                                 reader.period())));
   }
 
-  /** Whether {@code access} names the cell's key, or a predicate whose values that key holds. */
+  /**
+   * Whether {@code access} names the cell's key, a pattern that selects it, or a predicate whose
+   * values that key holds.
+   */
   boolean concernsCell(StepAccess access, Cell cell) {
     Resource key = comparison.findConcreteKey(cell);
     if (access.getKey().equals(key)
+        || (access.getEvent().operation().protocol().isKeyValueStore()
+            && access.getResource().selectsKey(key))
         || comparison.streamEntries(cell).anyMatch(entry -> entry.key().equals(access.getKey()))) {
       return true;
     }

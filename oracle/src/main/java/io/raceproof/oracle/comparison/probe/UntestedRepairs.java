@@ -17,6 +17,10 @@ import java.util.function.Predicate;
 public record UntestedRepairs(Comparison comparison) {
   public Optional<Site> findRepairer(Cell cell) {
     return findUntestedJob(cell)
+        .or(
+            () ->
+                new IndirectRepairs(comparison)
+                    .findUntestedJob(cell, reader -> isJob(reader) && mayRunInTime(reader)))
         .or(() -> new Probes(comparison).findFailingReader(List.of(cell), this::mayRunInTime));
   }
 
@@ -95,13 +99,14 @@ public record UntestedRepairs(Comparison comparison) {
                         && !hasAccess(job, AccessType::isWrite, source));
   }
 
-  private boolean hasAccess(Reader reader, Predicate<AccessType> typeFilter, Resource key) {
+  boolean hasAccess(Reader reader, Predicate<AccessType> typeFilter, Resource key) {
     return reader.trace().events().stream()
         .flatMap(event -> event.accesses().stream())
         .anyMatch(
             access ->
                 typeFilter.test(access.type())
-                    && comparison.haveSamePattern(access.resource().withoutField(), key));
+                    && (comparison.haveSamePattern(access.resource().withoutField(), key)
+                        || access.resource().selectsKey(key)));
   }
 
   /** Whether {@code job} acts only after the suspect run, and so may repair in a later run. */

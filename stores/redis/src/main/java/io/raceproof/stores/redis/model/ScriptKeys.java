@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * ARGV[n]} and variables that are assigned once. Immutable.
  */
 public final class ScriptKeys {
-  public static final ScriptKeys NONE = new ScriptKeys(Map.of(), false);
+  public static final ScriptKeys NONE = new ScriptKeys(Map.of(), false, false);
 
   private static final int MAX_TERM_COUNT = 16;
   private static final int MAX_DEPTH = 8;
@@ -30,6 +30,8 @@ public final class ScriptKeys {
       Pattern.compile(
           "\\b(?:redis|server)\\.p?call\\s*+\\(\\s*+"
               + "(?:['\"](?<name>[\\w.]++)['\"]|[^,()]++)\\s*+,\\s*+");
+  private static final Pattern KEYSPACE_CALL =
+      Pattern.compile("\\.p?call\\s*+\\(\\s*+['\"](?i:keys|scan|flushdb|flushall)['\"]");
   private static final Pattern ASSIGNMENT =
       Pattern.compile("(?<![\\w.])(?<!,\\s{0,8})(?<variable>[A-Za-z_]\\w*+)\\s*+=(?!=)\\s*+");
   private static final Pattern KEY_LOOP =
@@ -59,8 +61,11 @@ public final class ScriptKeys {
 
   private final Map<List<Term>, AccessType> typesByKey;
   private final boolean hasUnknownKey;
+  private final boolean selectsKeys;
 
-  private ScriptKeys(Map<List<Term>, AccessType> typesByKey, boolean hasUnknownKey) {
+  private ScriptKeys(
+      Map<List<Term>, AccessType> typesByKey, boolean hasUnknownKey, boolean selectsKeys) {
+    this.selectsKeys = selectsKeys;
     this.typesByKey = typesByKey;
     this.hasUnknownKey = hasUnknownKey;
   }
@@ -82,9 +87,15 @@ public final class ScriptKeys {
         typesByKey.merge(terms, type, (left, right) -> left.isWrite() ? left : right);
       }
     }
-    return typesByKey.isEmpty() && !hasUnknownKey
+    boolean selectsKeys = KEYSPACE_CALL.matcher(code).find();
+    return typesByKey.isEmpty() && !hasUnknownKey && !selectsKeys
         ? NONE
-        : new ScriptKeys(typesByKey, hasUnknownKey);
+        : new ScriptKeys(typesByKey, hasUnknownKey, selectsKeys);
+  }
+
+  /** Whether the script lists or flushes keys, and so may change any. */
+  public boolean selectsKeys() {
+    return selectsKeys;
   }
 
   /** Whether the script computes a key in a way that only running it would show. */

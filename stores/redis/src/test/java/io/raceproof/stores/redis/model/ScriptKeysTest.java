@@ -57,4 +57,15 @@ class ScriptKeysTest {
 
     assertThat(ScriptKeys.parseScript(body.toString()).hasUnknownKey()).isTrue();
   }
+
+  @Test
+  void noticesAScriptThatSelectsItsKeys() {
+    assertThat(
+            ScriptKeys.parseScript("redis.call('del', unpack(redis.call('KEYS', ARGV[1])))")
+                .selectsKeys())
+        .isTrue();
+    assertThat(ScriptKeys.parseScript("return redis.call('flushdb')").selectsKeys()).isTrue();
+    assertThat(ScriptKeys.parseScript("return redis.call('hkeys', KEYS[1])").selectsKeys())
+        .isFalse();
+  }
 }
