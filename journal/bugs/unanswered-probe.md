@@ -6,4 +6,5 @@
 - **Cause:** The probe's run ended after the repair, before the Redis command and the response. The scheduler gives such a run a doubt, but `ProbeRunner` dropped it. The oracle compared the empty answer with the serial order's, and concluded that the reader shows the lost write.
 - **Fix:** A probe whose recording has a response and whose run has none is repeated once. After a second such run the experiment has failed, which neither confirms nor clears. Failing at once would also end the false report, but would leave a question about a correct flow.
 - **Test:** `ProbeRunnerTest.runThatEndsBeforeTheResponseIsNoResult` covers the new check only. The failure was seen in the replays above, and with the fix 16 of 16 replays of the same bundle were benign.
-- **Left open:** Why the run ends early is not shown. It stops where the process opens its first Redis connection, so the sandbox probably takes that wait for quiescence. `ProbeRunner` still drops a probe's other doubts, such as a read that the recording does not cover.
+- **Left open:** Why the run ends early is not shown. It stops where the process opens its first Redis connection, so the sandbox probably takes that wait for quiescence.
+- **Other doubts:** A probe with any other doubt, such as a message that no consumer took, is now repeated and then fails too (`ProbeRunnerTest.runWithAnotherDoubtIsNoResult`). A read that the recording does not cover is no doubt of a probe: it is sent to another entity's keys on purpose, so most probes have one.

@@ -1,11 +1,13 @@
 package com.example.state;
 
 import com.example.scenario.ScenarioServer;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.channels.Selector;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -63,6 +65,8 @@ public final class RerunScenarios {
             } else if (BUILD.startsWith("lock")
                 && !(BUILD.equals("lock-unless-exempt") && redis.exists("exempt"))) {
               redeemUnderLock(redis, key);
+            } else if (BUILD.equals("file-lock")) {
+              redeemUnderFileLock(redis, key);
             } else if (BUILD.startsWith("retry")) {
               redeemOptimistically(redis, key);
             } else if (BUILD.equals("timed-wait")) {
@@ -120,6 +124,15 @@ public final class RerunScenarios {
     }
   }
 
+  private static void redeemUnderFileLock(Jedis redis, String key)
+      throws IOException, InterruptedException {
+    File lock = new File(System.getProperty("java.io.tmpdir"), key + ".lock");
+    if (lock.createNewFile()) {
+      redeemCoupon(redis, key);
+      Files.delete(lock.toPath());
+    }
+  }
+
   /** Another task polls for the lock, and the request continues without it after a timeout. */
   private static void redeemAfterTimedWait(Jedis redis, String key) throws InterruptedException {
     AtomicBoolean expired = new AtomicBoolean();
@@ -158,6 +171,7 @@ public final class RerunScenarios {
       case "lock-in-namespace" -> ":" + System.getenv("LOCK_NAMESPACE");
       case "lock-of-second" -> ":" + System.currentTimeMillis() / 1000;
       case "lock-of-day" -> ":" + System.currentTimeMillis() / TimeUnit.DAYS.toMillis(1);
+      case "lock-of-monotonic-minute" -> ":" + TimeUnit.NANOSECONDS.toMinutes(System.nanoTime());
       default -> "";
     };
   }

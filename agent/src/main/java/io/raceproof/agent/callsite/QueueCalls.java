@@ -267,7 +267,7 @@ public final class QueueCalls {
    * A queue of connections or buffers is a pool, whose elements carry no work. So is a non-blocking
    * queue of anything but the application's objects.
    */
-  static boolean isWorkItem(Queue<?> queue, @Nullable Object element) {
+  public static boolean isWorkItem(Queue<?> queue, @Nullable Object element) {
     return element != null
         && isConcurrent(queue)
         && !(element instanceof AutoCloseable || element instanceof Buffer)

@@ -8,7 +8,10 @@ import java.security.ProtectionDomain;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
 
-/** Applies {@link ComparisonRewriter} to each application class. Thread-safe. */
+/**
+ * Applies {@link ComparisonRewriter} and {@link CollectionRewriter} to each application class.
+ * Thread-safe.
+ */
 public final class ComparisonTransformer implements ClassFileTransformer {
   @Override
   public byte @Nullable [] transform(
@@ -36,7 +39,12 @@ public final class ComparisonTransformer implements ClassFileTransformer {
         reader,
         (access, name, descriptor, output) ->
             name.equals("<clinit>")
-                ? output
-                : new ComparisonRewriter(reader.getClassName(), access, name, descriptor, output));
+                ? new CollectionRewriter(output)
+                : new ComparisonRewriter(
+                    reader.getClassName(),
+                    access,
+                    name,
+                    descriptor,
+                    new CollectionRewriter(output)));
   }
 }

@@ -1,7 +1,9 @@
 package io.raceproof.agent.replay;
 
+import io.raceproof.agent.callsite.QueueCalls;
 import io.raceproof.agent.comparison.ComparisonLog;
 import io.raceproof.agent.comparison.ComparisonTransformer;
+import io.raceproof.agent.comparison.SharedCollections;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.context.Backend;
 import io.raceproof.agent.context.Task;
@@ -19,9 +21,11 @@ import io.raceproof.protocol.gate.AgentMessage;
 import io.raceproof.protocol.gate.Comparison;
 import io.raceproof.protocol.gate.GateConnection;
 import io.raceproof.protocol.gate.ReplayEnvironment;
+import io.raceproof.protocol.gate.SideEffect;
 import java.io.IOException;
 import java.lang.instrument.Instrumentation;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +44,7 @@ public final class ReplayBackend implements Backend {
           "io.netty.resolver.Default",
           "io.netty.util.concurrent.AbstractScheduledEventExecutor",
           "io.netty.util.concurrent.ScheduledFutureTask",
+          "java.io.File",
           "java.net.InetAddress",
           "java.security.Signature",
           "java.util.concurrent.",
@@ -50,7 +55,9 @@ public final class ReplayBackend implements Backend {
           "kotlinx.coroutines.EventLoopImplBase",
           "org.springframework.security.oauth2.jwt.JwtDecoderProvider",
           "reactor.core.publisher.MonoDelay",
+          "sun.nio.ch.FileChannelImpl",
           "sun.nio.ch.N",
+          "sun.nio.fs.UnixFileSystemProvider",
           "sun.security.ssl.");
 
   private final HybridClock clock = HybridClock.createSystemClock();
@@ -83,6 +90,7 @@ public final class ReplayBackend implements Backend {
             System.getProperty("java.class.path", "")));
     TimedWaitRewriter.install(instrumentation, this);
     ComparisonLog.setTraceIdSource(Tracer::getCurrentTraceId);
+    SharedCollections.setListener(this::isInsideRequest, this::reportAppend);
     instrumentation.addTransformer(new ComparisonTransformer());
   }
 
@@ -209,6 +217,26 @@ public final class ReplayBackend implements Backend {
   @Override
   public void wakeQueuePollers(Object queue) {
     time.wakeQueuePollers(queue);
+  }
+
+  void reportSideEffect(SideEffect.Kind kind, String target) {
+    long traceId = Tracer.getCurrentTraceId();
+    if (traceId != 0) {
+      host.sendMessage(new AgentMessage.SideEffectCaused(traceId, new SideEffect(kind, target)));
+    }
+  }
+
+  /** Start-up code runs as a job. */
+  private boolean isInsideRequest() {
+    Task task = Tracer.getCurrentTask();
+    return task != null && (!task.isJob() || isInsideRun(task));
+  }
+
+  /** A work item carries its task to the worker, whose operations are then part of the run. */
+  private void reportAppend(Object collection, @Nullable Object element, String fieldName) {
+    if (!(collection instanceof Queue<?> queue && QueueCalls.isWorkItem(queue, element))) {
+      reportSideEffect(SideEffect.Kind.APPEND, fieldName);
+    }
   }
 
   private CompletableFuture<Void> enterGate(boolean poll, Event pending) {

@@ -63,6 +63,8 @@ public sealed interface AgentMessage {
   /** What application code has compared since the previous such message. */
   record ValuesCompared(List<Comparison> comparisons) implements AgentMessage {}
 
+  record SideEffectCaused(long traceId, SideEffect effect) implements AgentMessage {}
+
   /** A hook failed or turned off, so the process may execute operations that no gate holds. */
   record HookFailed(String library, String description) implements AgentMessage {}
 

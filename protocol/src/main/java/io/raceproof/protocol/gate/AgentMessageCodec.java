@@ -28,7 +28,8 @@ final class AgentMessageCodec {
     WITHDRAWN,
     EVENT_COMPLETED,
     VALUES_COMPARED,
-    HOOK_FAILED
+    HOOK_FAILED,
+    SIDE_EFFECT_CAUSED
   }
 
   private AgentMessageCodec() {}
@@ -83,6 +84,11 @@ final class AgentMessageCodec {
     } else if (message instanceof AgentMessage.ValuesCompared compared) {
       writer.writeEnum(Type.VALUES_COMPARED);
       writer.writeList(compared.comparisons(), comparison -> comparison.writeTo(writer));
+    } else if (message instanceof AgentMessage.SideEffectCaused caused) {
+      writer.writeEnum(Type.SIDE_EFFECT_CAUSED);
+      writer.writeLong(caused.traceId());
+      writer.writeEnum(caused.effect().kind());
+      writer.writeString(caused.effect().target());
     } else if (message instanceof AgentMessage.HookFailed failure) {
       writer.writeEnum(Type.HOOK_FAILED);
       writer.writeString(failure.library());
@@ -119,6 +125,10 @@ final class AgentMessageCodec {
       case HOOK_FAILED -> new AgentMessage.HookFailed(reader.readString(), reader.readString());
       case VALUES_COMPARED ->
           new AgentMessage.ValuesCompared(reader.readList(() -> Comparison.readFrom(reader)));
+      case SIDE_EFFECT_CAUSED ->
+          new AgentMessage.SideEffectCaused(
+              reader.readLong(),
+              new SideEffect(reader.readEnum(SideEffect.Kind.values()), reader.readString()));
       case WITHDRAWN -> new AgentMessage.Withdrawn();
       case EVENT_COMPLETED -> new AgentMessage.EventCompleted(EventCodec.readEvent(reader));
     };

@@ -126,6 +126,7 @@ final class ProbeRunner {
       throw new SandboxException(
           "The catalog has no entry for the reader " + root.origin().service(), "");
     }
+    context.stores().setClockOffsets(probe.delay());
     return requireAnswer(
         root,
         Scheduler.executeSchedule(
@@ -134,10 +135,16 @@ final class ProbeRunner {
             false));
   }
 
-  /** A run that ends before the response would otherwise pass for one with another response. */
+  /**
+   * A run that ends before the response, or before its message is delivered, would otherwise pass
+   * for one with another result.
+   */
   static Run requireAnswer(Event root, RunResult result) {
     if (result.isUnanswered(root)) {
-      throw new UnansweredProbeException(root.site());
+      throw new UnansweredProbeException(root.site(), "it got no response");
+    }
+    if (result.doubt() != null) {
+      throw new UnansweredProbeException(root.site(), result.doubt().reason());
     }
     return result.run();
   }
@@ -223,7 +230,9 @@ final class ProbeRunner {
                     .anyMatch(
                         access ->
                             patterns.contains(
-                                StoreDrivers.getPattern(substitution.applyTo(access.resource())))));
+                                    StoreDrivers.getPattern(
+                                        substitution.applyTo(access.resource())))
+                                || changedKeys.stream().anyMatch(access.resource()::selectsKey)));
   }
 
   /** An event that was borrowed from a reader's example must not replace that whole trace. */

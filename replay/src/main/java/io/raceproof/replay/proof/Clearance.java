@@ -1,8 +1,11 @@
 package io.raceproof.replay.proof;
 
+import io.raceproof.protocol.config.ResourceDeclaration;
 import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.gate.SideEffect;
 import io.raceproof.protocol.run.Run;
 import io.raceproof.replay.schedule.RunContext;
+import io.raceproof.replay.schedule.RunResult;
 import io.raceproof.replay.schedule.Schedule;
 import io.raceproof.replay.schedule.ScheduleSearch;
 import java.io.IOException;
@@ -18,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>No run and no judgment left a doubt, and no bound ended the search.
  *   <li>The processes still do at the end what they did at the start.
+ *   <li>No run has a side effect more often than the serial orders.
  *   <li>No two commands can interleave inside their server.
  *   <li>Each actor succeeded, wrote the contested key and caused its effects, as in production.
  *   <li>If production showed an anomaly, one run has all that work together.
@@ -36,6 +40,7 @@ final class Clearance {
   private final List<Run> runs = new ArrayList<>();
   private Verdict.@Nullable Inconclusive firstDoubt;
   private Verdict.@Nullable Benign benign;
+  private @Nullable SideEffect surplusEffect;
   private @Nullable String foreignKey;
   private boolean coverageGap;
   private boolean truncated;
@@ -51,6 +56,32 @@ final class Clearance {
 
   void addRun(Run run) {
     runs.add(run);
+  }
+
+  /** Checks the side effects of the feasible {@code result} of {@code schedule}. */
+  void addSideEffects(Schedule schedule, RunResult result) throws IOException {
+    if (surplusEffect != null
+        || result.sideEffects().isEmpty()
+        || context
+            .plan()
+            .declarations()
+            .isDeclared(context.plan().contested().key(), ResourceDeclaration.Kind.BOOKKEEPING)) {
+      return;
+    }
+    SurplusEffects serial =
+        new SurplusEffects(
+            references.listFullOrders(context.plan()).stream()
+                .map(order -> references.getResult(order).sideEffects())
+                .toList());
+    List<SideEffect> surplus = serial.listSurplus(result.sideEffects());
+    if (!surplus.isEmpty()) {
+      // A library's thread may make a call of its own during any run.
+      surplusEffect =
+          serial.listSurplus(runner.execute(schedule).sideEffects()).stream()
+              .filter(surplus::contains)
+              .findFirst()
+              .orElse(null);
+    }
   }
 
   void addDoubt(Verdict.Inconclusive doubt) {
@@ -84,6 +115,10 @@ final class Clearance {
     if (firstDoubt != null) {
       return firstDoubt;
     }
+    if (surplusEffect != null) {
+      return SurplusEffects.createDoubt(surplusEffect);
+    }
+
     // A rerun's seed is known to show the harm.
     OverlappingCommands commands =
         new OverlappingCommands(

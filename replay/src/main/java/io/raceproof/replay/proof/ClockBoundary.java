@@ -6,13 +6,16 @@ import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Position;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.run.Perturbation;
+import io.raceproof.protocol.run.StoreState;
 import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.schedule.LiveSetGrewException;
 import io.raceproof.replay.schedule.RunContext;
+import io.raceproof.replay.schedule.RunResult;
+import io.raceproof.replay.schedule.Schedule;
 import io.raceproof.sandbox.testbed.Testbed;
 import io.raceproof.stores.api.StoreSet;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -22,6 +25,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Repeats a harmless rerun with the start of a minute, an hour or a day between the two actors'
@@ -65,10 +70,13 @@ record ClockBoundary(Testbed testbed, StoreSet stores) {
         break;
       }
       int actor = period.getMovedActor();
-      Optional<List<Object>> unshifted =
-          unshiftedByActor.computeIfAbsent(actor, unused -> listCallsAndKeys(pair, actor));
-      testbed.setClockOffsets(offsets);
       try {
+        // Without any offset, a database has its real time, which may be in the boundary's period.
+        testbed.setClockOffsets(
+            offsets.keySet().stream().collect(Collectors.toMap(id -> id, id -> Duration.ZERO)));
+        Optional<List<Object>> unshifted =
+            unshiftedByActor.computeIfAbsent(actor, unused -> listCallsAndKeys(pair, actor));
+        testbed.setClockOffsets(offsets);
         // Searches only if a call or key depends on the clock.
         if (unshifted.isEmpty() || !unshifted.equals(listCallsAndKeys(pair, actor))) {
           Verdict verdict = rerun.get();
@@ -114,24 +122,30 @@ record ClockBoundary(Testbed testbed, StoreSet stores) {
   private Optional<List<Object>> listCallsAndKeys(ReplayPlan pair, int actor) {
     try {
       RunContext context = RunContext.start(testbed, stores, pair, /* recordedBuild= */ false);
-      return Runner.executeProbe(
-              context.withSeed(context.seed()), ProcessReuse.WARM, List.of(actor))
-          .filter(result -> result.doubt() == null)
-          .map(
-              result ->
-                  result
-                      .run()
-                      .streamEvents()
-                      .<Object>map(
-                          event ->
-                              event.kind() == EventKind.CALL
-                                  ? event.operation().request()
-                                  : event.accesses().stream().map(Access::resource).toList())
-                      .toList());
-    } catch (SandboxException | LiveSetGrewException e) {
+      RunResult result =
+          new Runner(context.withSeed(context.seed()), ProcessReuse.WARM)
+              .executeWithStates(
+                  Schedule.ofReference(List.of(actor)).withPerturbation(Perturbation.NONE));
+      // A key that the server computes is in no access, and a lock's is gone at the end.
+      return result.doubt() != null
+          ? Optional.empty()
+          : Optional.of(
+              Stream.<Object>concat(
+                      result
+                          .run()
+                          .streamEvents()
+                          .map(
+                              event ->
+                                  event.kind() == EventKind.CALL
+                                      ? event.operation().request()
+                                      : event.accesses().stream().map(Access::resource).toList()),
+                      result.statesAfterSteps().stream()
+                          .flatMap(state -> state.entries().stream())
+                          .map(StoreState.Entry::key)
+                          .distinct())
+                  .toList());
+    } catch (SandboxException | LiveSetGrewException | IllegalArgumentException | IOException e) {
       return Optional.empty();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     }
   }
 

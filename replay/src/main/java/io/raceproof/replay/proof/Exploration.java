@@ -222,11 +222,13 @@ final class Exploration {
    */
   private RunResult executeSuspect(Schedule schedule) throws IOException {
     RunResult first = runner.execute(schedule);
-    if (references.hasUnfinishedEntry(first)) {
-      return runner.execute(schedule);
+    boolean unfinished = references.hasUnfinishedEntry(first);
+    RunResult second = unfinished || first.blocked() ? runner.execute(schedule) : first;
+    RunResult result = !unfinished && second.blocked() ? first : second;
+    if (result.feasible() && options.variant == null) {
+      clearance.addSideEffects(schedule, result);
     }
-    RunResult second = first.blocked() ? runner.execute(schedule) : first;
-    return second.blocked() ? first : second;
+    return result;
   }
 
   private boolean followsPublishers(List<Integer> order) {

@@ -6,10 +6,12 @@ import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.gate.SideEffect;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.replay.plan.Events;
 import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.schedule.RunContext;
+import io.raceproof.replay.schedule.RunResult;
 import io.raceproof.sandbox.testbed.Testbed;
 import io.raceproof.stores.api.StoreDrivers;
 import io.raceproof.stores.api.StoreSet;
@@ -49,7 +51,12 @@ record SecondInstance(
       return Optional.empty();
     }
     try {
-      Set<String> sentNames = assignIdentities(pair, replicas);
+      Optional<RunResult> alone = runActor(pair, 0);
+      Set<String> sentNames = assignIdentities(pair, replicas, describeCommands(alone));
+      Optional<Verdict> fileDoubt = findSharedFileLock(pair, alone);
+      if (fileDoubt.isPresent()) {
+        return fileDoubt;
+      }
       Verdict verdict = rerun.apply(moved);
       String assumption =
           "The harm is gone in one instance, but production runs several. In two, each with its own "
@@ -63,12 +70,37 @@ record SecondInstance(
     }
   }
 
+  /** Processes share their files in a sandbox, so a lock on one would guard the rerun. */
+  private Optional<Verdict> findSharedFileLock(ReplayPlan pair, Optional<RunResult> earlier) {
+    List<String> paths = listLockedFiles(earlier);
+    return paths.isEmpty()
+        ? Optional.empty()
+        : listLockedFiles(runActor(pair, 1)).stream()
+            .filter(paths::contains)
+            .findFirst()
+            .map(
+                path ->
+                    new Verdict.Inconclusive(
+                        "The harm is gone in one instance, but production runs several. Both requests lock or create the file "
+                            + path
+                            + ", which each instance may have for itself",
+                        REMEDY));
+  }
+
+  private static List<String> listLockedFiles(Optional<RunResult> result) {
+    return result.stream()
+        .flatMap(each -> each.sideEffects().stream())
+        .filter(effect -> effect.kind() == SideEffect.Kind.FILE_LOCK)
+        .map(SideEffect::target)
+        .toList();
+  }
+
   /** Returns the names of the varied settings that the new build's commands contain. */
-  private Set<String> assignIdentities(ReplayPlan pair, Set<Origin> replicas) {
+  private Set<String> assignIdentities(ReplayPlan pair, Set<Origin> replicas, String newCommands) {
     Function<Origin, InstanceIdentity> identities =
         replica -> new InstanceIdentity(testbed.listSettings(replica.service()));
     String recordedCommands = describeCommands(pair.recording().streamEvents());
-    String newCommands = runActor(pair, 0);
+
     Map<Origin, Map<String, String>> sent = new HashMap<>();
     replicas.forEach(
         replica ->
@@ -88,7 +120,7 @@ record SecondInstance(
     assignment.run();
     if (sent.values().stream().anyMatch(settings -> !settings.isEmpty())) {
       // A flag's value may equal a word of a command by chance, and then does not carry over.
-      String replicaCommands = runActor(pair, 1);
+      String replicaCommands = describeCommands(runActor(pair, 1));
       sent.values()
           .forEach(
               settings ->
@@ -102,19 +134,21 @@ record SecondInstance(
         .collect(Collectors.toSet());
   }
 
-  /** Returns the commands that {@code actor} sends alone; none if its process does not start. */
-  private String runActor(ReplayPlan pair, int actor) {
+  /** Runs {@code actor} alone. Returns empty if its process does not start. */
+  private Optional<RunResult> runActor(ReplayPlan pair, int actor) {
     try {
       RunContext context = RunContext.start(testbed, stores, pair, /* recordedBuild= */ false);
       return Runner.executeProbe(
-              context.withSeed(context.seed()), ProcessReuse.WARM, List.of(actor))
-          .map(result -> describeCommands(result.run().streamEvents()))
-          .orElse("");
+          context.withSeed(context.seed()), ProcessReuse.WARM, List.of(actor));
     } catch (SandboxException failedStart) {
-      return "";
+      return Optional.empty();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private static String describeCommands(Optional<RunResult> result) {
+    return describeCommands(result.stream().flatMap(each -> each.run().streamEvents()));
   }
 
   private static String describeCommands(Stream<Event> events) {

@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /** Applies the plan's outside order to one run. Not thread-safe. */
 record OutsideOrderCheck(
@@ -73,9 +72,10 @@ record OutsideOrderCheck(
 
   /** Returns step keys. A call has gone out as soon as it waits at its gate. */
   private Set<String> listWaitingCalls() {
-    return context.testbed().listGates().stream()
-        .filter(Gate.Call.class::isInstance)
-        .map(gate -> log.peekKey(((Gate.Call) gate).event()))
-        .collect(Collectors.toSet());
+    return log.peekKeys(
+        context.testbed().listGates().stream()
+            .filter(Gate.Call.class::isInstance)
+            .map(gate -> ((Gate.Call) gate).event())
+            .toList());
   }
 }

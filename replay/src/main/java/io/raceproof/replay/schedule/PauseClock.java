@@ -102,12 +102,16 @@ final class PauseClock {
     }
   }
 
-  /** Expires the keys of {@code command} that the paused actor has set for less than the pause. */
+  /**
+   * Advances the stores' clocks by the pause, and expires the keys of {@code command} that the
+   * paused actor has set for less.
+   */
   void prepareCommand(Event command) throws IOException {
     if (!runsDuringPause(log.findActor(command))) {
       return;
     }
     moveCount++;
+    stores.setClockOffsets(schedule.pause());
     List<Resource> keys =
         command.accesses().stream()
             .map(access -> access.resource().withoutField())

@@ -100,6 +100,11 @@ final class RunLog {
     return keys.peekKey(findActor(event), event);
   }
 
+  /** As {@link #peekKey}, for operations that wait together. */
+  Set<String> peekKeys(List<Event> events) {
+    return keys.peekKeys(events, this::findActor);
+  }
+
   void addWaitingCall(Event call) {
     waitingCalls.putIfAbsent(peekKey(call), call);
   }

@@ -3,6 +3,7 @@ package io.raceproof.replay.schedule;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.gate.SideEffect;
 import io.raceproof.protocol.run.Run;
 import io.raceproof.protocol.run.RunStep;
 import io.raceproof.protocol.run.StoreState;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param operations the run's commands and calls, in order of release
  * @param statesAfterSteps empty unless requested
+ * @param sideEffects what the run did besides its steps; empty for a prefix
  * @param doubt why a harm in this run would prove nothing; null if it would
  * @param blocked whether an actor waited for another outside any gate, as for a monitor or a
  *     server's only thread
@@ -28,6 +30,7 @@ public record RunResult(
     Run run,
     List<RunStep> operations,
     List<StoreState> statesAfterSteps,
+    List<SideEffect> sideEffects,
     Verdict.@Nullable Inconclusive doubt,
     boolean blocked,
     List<OrderWait> orderWaits,

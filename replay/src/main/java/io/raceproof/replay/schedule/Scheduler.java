@@ -5,6 +5,7 @@ import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.gate.SideEffect;
 import io.raceproof.protocol.run.Perturbation;
 import io.raceproof.protocol.run.Run;
 import io.raceproof.protocol.run.RunStep;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Performs one run from the seed, one move at a time. It never forces what the code blocks. */
 public final class Scheduler {
@@ -205,12 +207,13 @@ public final class Scheduler {
       reads = context.randomKeys().omitRandomKeys(reads, steps);
       Verdict.Inconclusive doubt =
           reads.isEmpty() || context.placeholders().isCleared(steps, reads)
-              ? finder.getDoubt()
+              ? findDoubt(context, finder, steps)
               : createDoubt(reads.get(0), steps);
       return new RunResult(
           new Run(schedule.actorOrder(), steps, context.stores().snapshotState()),
           log.listOperations(),
           states,
+          listSideEffects(context, steps),
           doubt,
           blocked,
           orderWaits,
@@ -262,6 +265,21 @@ public final class Scheduler {
                             .allMatch(Move::isHeldBack))
             .map(actor -> new OrderWait(actor, operationCounts))
             .toList();
+  }
+
+  private static Verdict.@Nullable Inconclusive findDoubt(
+      RunContext context, MoveFinder finder, List<RunStep> steps) {
+    return context.stores().findRealClockRead(steps.stream().map(RunStep::event).toList()).isEmpty()
+        ? finder.getDoubt()
+        : new Verdict.Inconclusive(
+            "A command reads its server's clock, which the sandbox cannot advance",
+            "pass the service's time to that command");
+  }
+
+  private static List<SideEffect> listSideEffects(RunContext context, List<RunStep> steps) {
+    List<SideEffect> effects = new ArrayList<>(context.testbed().listSideEffects());
+    effects.addAll(context.stores().listSideEffects(steps.stream().map(RunStep::event).toList()));
+    return effects;
   }
 
   private static Verdict.Inconclusive createDoubt(UnknownRead read, List<RunStep> steps) {

@@ -88,6 +88,7 @@ final class SerialPrefixes {
             .map(step -> stepsById.getOrDefault(step.event().getId(), step))
             .toList(),
         List.of(),
+        List.of(),
         null,
         /* blocked= */ false,
         List.of(),

@@ -5,8 +5,12 @@ import io.raceproof.protocol.event.Event;
 import io.raceproof.replay.plan.Events;
 import io.raceproof.stores.api.StoreDrivers;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.ToIntFunction;
 
 /**
  * Names operations by actor, call path and occurrence, so that a step of one run can be found in
@@ -22,6 +26,21 @@ final class StepKeys {
   String peekKey(int actor, Event event) {
     String base = getSite(actor, event);
     return base + "#" + occurrenceCounts.getOrDefault(base, 0);
+  }
+
+  /**
+   * Returns the keys that {@code events} get in any order. Those of one site have successive keys.
+   */
+  Set<String> peekKeys(List<Event> events, ToIntFunction<Event> actors) {
+    Set<String> keys = new HashSet<>();
+    for (Event event : events) {
+      String base = getSite(actors.applyAsInt(event), event);
+      int occurrence = occurrenceCounts.getOrDefault(base, 0);
+      while (!keys.add(base + "#" + occurrence)) {
+        occurrence++;
+      }
+    }
+    return keys;
   }
 
   String takeKey(int actor, Event event) {

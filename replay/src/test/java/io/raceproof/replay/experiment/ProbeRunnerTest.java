@@ -7,6 +7,7 @@ import io.raceproof.oracle.experiment.Probe;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Trace;
+import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.run.Run;
 import io.raceproof.protocol.run.RunStep;
 import io.raceproof.protocol.run.StoreState;
@@ -56,12 +57,30 @@ class ProbeRunnerTest {
         .containsExactly(read, response);
   }
 
+  @Test
+  void runWithAnotherDoubtIsNoResult() {
+    Event root = createReader(1).build().findRootEntry().orElseThrow();
+    RunResult result =
+        createResultWithDoubt(
+            new Verdict.Inconclusive("No consumer polled", ""),
+            new RunStep(0, "entry", root, RunStep.Execution.INJECTED));
+
+    assertThatThrownBy(() -> ProbeRunner.requireAnswer(root, result))
+        .isInstanceOf(UnansweredProbeException.class)
+        .hasMessageContaining("No consumer polled");
+  }
+
   private static RunResult createResult(RunStep... steps) {
+    return createResultWithDoubt(null, steps);
+  }
+
+  private static RunResult createResultWithDoubt(Verdict.Inconclusive doubt, RunStep... steps) {
     return new RunResult(
         new Run(List.of(0), List.of(steps), new StoreState(List.of())),
         List.of(),
         List.of(),
-        /* doubt= */ null,
+        List.of(),
+        doubt,
         /* blocked= */ false,
         List.of(),
         /* feasible= */ true,

@@ -37,6 +37,7 @@ class FootprintTest {
                 new Run(List.of(0, 1), steps, new StoreState(List.of())),
                 steps,
                 List.of(),
+                List.of(),
                 /* doubt= */ null,
                 /* blocked= */ false,
                 List.of(),

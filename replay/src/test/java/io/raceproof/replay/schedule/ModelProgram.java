@@ -119,6 +119,7 @@ record ModelProgram(List<List<Instruction>> actors) {
                 run,
                 steps,
                 List.of(),
+                List.of(),
                 null,
                 blocked,
                 orderWaits,

@@ -9,6 +9,8 @@ import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.run.RunStep;
 import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.plan.TraceBuilder;
+import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class RunLogTest {
@@ -29,6 +31,21 @@ class RunLogTest {
 
     assertThat(log.isSpinning(repeated)).isTrue();
     assertThat(log.isSpinning(fannedOut)).isFalse();
+  }
+
+  @Test
+  void callsThatWaitTogetherAtOneSiteStandForSuccessiveRecordedOnes() {
+    TraceBuilder trace = createWrite(1);
+    Event first = trace.addCall(131, 134, "/charges", "ok").getLastEvent();
+    Event second = trace.addCall(132, 135, "/charges", "ok").getLastEvent();
+    ReplayPlan plan = TraceBuilder.planPair(createWrite(1), createWrite(2), Declarations.NONE);
+    RunLog log = new RunLog(plan, new Counterparts(plan));
+
+    Set<String> waitingKeys = log.peekKeys(List.of(first, second));
+    log.addRelease(second, RunStep.Execution.RECORDED);
+    log.addRelease(first, RunStep.Execution.RECORDED);
+
+    assertThat(waitingKeys).hasSize(2).allMatch(log::hasPerformed);
   }
 
   private static TraceBuilder createWrite(long traceId) {

@@ -91,6 +91,7 @@ class DivergentRepliesTest {
             new Run(serial.actorOrder(), steps, serial.finalState()),
             steps,
             List.of(),
+            List.of(),
             /* doubt= */ null,
             /* blocked= */ false,
             List.of(),

@@ -166,6 +166,10 @@ final class AgentListener implements EventLoop.ConnectionHandler {
       run.addCompletedEvent(process, completed.event());
     } else if (message instanceof AgentMessage.ValuesCompared compared) {
       run.addComparisons(compared.comparisons());
+    } else if (message instanceof AgentMessage.SideEffectCaused caused) {
+      if (run.containsTrace(caused.traceId())) {
+        run.addSideEffect(caused.effect());
+      }
     } else if (message instanceof AgentMessage.HookFailed failure) {
       process.addHookFailure(failure);
     } else if (message instanceof AgentMessage.Withdrawn) {

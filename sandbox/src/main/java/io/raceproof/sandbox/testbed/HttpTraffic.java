@@ -5,9 +5,11 @@ import io.raceproof.protocol.clock.Label;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventId;
+import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.event.Position;
 import io.raceproof.protocol.event.TaskState;
 import io.raceproof.protocol.finding.SandboxException;
+import io.raceproof.protocol.gate.SideEffect;
 import io.raceproof.protocol.http.HttpBody;
 import io.raceproof.protocol.http.HttpHeader;
 import io.raceproof.protocol.http.RecordedRequest;
@@ -28,6 +30,7 @@ import java.util.function.Supplier;
 
 /** Holds the HTTP calls that services make, and sends requests to services. Thread-safe. */
 final class HttpTraffic implements CallHandler {
+  private static final int BAD_REQUEST = 400;
   private static final int SERVICE_UNAVAILABLE = 503;
 
   private final Startup startup;
@@ -51,14 +54,22 @@ final class HttpTraffic implements CallHandler {
       return run.obtainCall(new EventId(context.traceId(), context.label().path()))
           .receiveRequest(request);
     }
+    Optional<RecordedResponse> response = startup.answerCall(destination, request);
+    if (response.isEmpty()) {
+      String address = destination.formatAuthority() + KeyPattern.inferPattern(request.getPath());
+      run.addSideEffect(new SideEffect(SideEffect.Kind.CALL, request.method() + " " + address));
+    }
+    // A client's retries of status 503 would arrive in later runs, and hold its connections.
+    int status = context == null && run.hasEntries() ? BAD_REQUEST : SERVICE_UNAVAILABLE;
     return CompletableFuture.completedFuture(
-        startup
-            .answerCall(destination, request)
-            .or(() -> Optional.of(RoutedCall.createEmptyResponse(SERVICE_UNAVAILABLE))));
+        response.or(() -> Optional.of(RoutedCall.createEmptyResponse(status))));
   }
 
   @Override
   public void handleUnknownProtocol(Destination destination) {
+    currentRun
+        .get()
+        .addSideEffect(new SideEffect(SideEffect.Kind.CALL, destination.formatAuthority()));
     startup.reportUnanswered(
         "a connection to " + destination.formatAuthority() + " in an unsupported protocol");
   }

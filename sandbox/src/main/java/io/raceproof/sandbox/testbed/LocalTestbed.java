@@ -11,6 +11,7 @@ import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.gate.Comparison;
 import io.raceproof.protocol.gate.ReplayEnvironment;
+import io.raceproof.protocol.gate.SideEffect;
 import io.raceproof.protocol.http.RecordedResponse;
 import io.raceproof.protocol.io.Timeline;
 import io.raceproof.protocol.run.Perturbation;
@@ -471,6 +472,10 @@ public final class LocalTestbed implements Testbed {
     Wait wait = waits.getWait(gate);
     if (gate instanceof Gate.Timer timer) {
       run.getValues().addSleep(timer.traceId(), timer.duration());
+    } else if (gate instanceof Gate.Command command) {
+      run.getValues()
+          .findShiftedStart(command.event().position().traceId())
+          .ifPresent(stores::fixClocks);
     }
     stepper.runStep(() -> waits.releaseWait(wait));
   }
@@ -517,6 +522,11 @@ public final class LocalTestbed implements Testbed {
   @Override
   public List<Comparison> listComparisons() {
     return run.listComparisons();
+  }
+
+  @Override
+  public List<SideEffect> listSideEffects() {
+    return run.listSideEffects();
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.event.WorkerJobFrames;
 import io.raceproof.protocol.gate.Comparison;
+import io.raceproof.protocol.gate.SideEffect;
 import io.raceproof.protocol.run.Perturbation;
 import io.raceproof.stores.api.StoreSet;
 import java.time.Duration;
@@ -34,6 +35,7 @@ final class RunState {
   private final Map<EventId, RoutedCall> calls = new LinkedHashMap<>();
   private final List<Event> completedEvents = new ArrayList<>();
   private final List<Comparison> comparisons = new ArrayList<>();
+  private final List<SideEffect> sideEffects = new ArrayList<>();
 
   /** One element for each request that a process has not answered. */
   private final List<ServiceProcess> openRequests = new ArrayList<>();
@@ -140,6 +142,18 @@ final class RunState {
 
   synchronized List<Comparison> listComparisons() {
     return List.copyOf(comparisons);
+  }
+
+  /** Ignores an {@code effect} between two runs. */
+  synchronized void addSideEffect(SideEffect effect) {
+    if (hasEntries()) {
+      SandboxLog.printLine("host", effect);
+      sideEffects.add(effect);
+    }
+  }
+
+  synchronized List<SideEffect> listSideEffects() {
+    return List.copyOf(sideEffects);
   }
 
   synchronized void openRequest(ServiceProcess process) {

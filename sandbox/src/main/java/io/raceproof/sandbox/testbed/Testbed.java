@@ -7,6 +7,7 @@ import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.gate.Comparison;
+import io.raceproof.protocol.gate.SideEffect;
 import io.raceproof.protocol.run.Perturbation;
 import java.time.Duration;
 import java.util.List;
@@ -40,8 +41,9 @@ public interface Testbed {
   void overrideSettings(Map<Origin, Map<String, String>> settingsByOrigin);
 
   /**
-   * From the next run, adds these offsets to the wall clock readings of recorded traces, by trace
-   * id.
+   * From the next run, adds these offsets to the clock readings of recorded traces, by trace id.
+   * Their monotonic readings then share the wall clock's seconds, and their commands see their
+   * start time.
    */
   void setClockOffsets(Map<Long, Duration> offsetsByTrace);
 
@@ -187,6 +189,9 @@ public interface Testbed {
 
   /** Lists what application code has compared in this run before its last completed event. */
   List<Comparison> listComparisons();
+
+  /** Lists what the current run's processes have done outside its recorded operations. */
+  List<SideEffect> listSideEffects();
 
   /**
    * Ends the run, if one is open. Unfinished tasks are driven to their end, which may change the

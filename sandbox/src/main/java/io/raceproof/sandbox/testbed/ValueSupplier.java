@@ -11,12 +11,15 @@ import io.raceproof.protocol.gate.AgentMessage;
 import io.raceproof.protocol.gate.TaskValues;
 import io.raceproof.protocol.run.Perturbation;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
  * Finds the recorded clock and random values of each task of one run. A recorded task's values are
@@ -66,6 +69,18 @@ final class ValueSupplier {
     clockOffsets = offsetsByTrace;
   }
 
+  /** Returns the time at which the live trace {@code traceId} starts, if it has a clock offset. */
+  synchronized Optional<Instant> findShiftedStart(long traceId) {
+    return recordedEntries.entrySet().stream()
+        .filter(entry -> entry.getKey().traceId() == traceId)
+        .map(Map.Entry::getValue)
+        .flatMap(
+            entry ->
+                Stream.ofNullable(clockOffsets.get(entry.position().traceId()))
+                    .map(Instant.EPOCH.plusNanos(getStartNanos(entry))::plus))
+        .min(Comparator.naturalOrder());
+  }
+
   /** Advances the clocks of the tasks that start later in the trace. */
   synchronized void addSleep(long traceId, Duration duration) {
     sleptNanosByTrace.merge(traceId, duration.toNanos(), Long::sum);
@@ -85,27 +100,40 @@ final class ValueSupplier {
             unusedValues.remove(new EventId(entry.position().traceId(), recordedPath));
         long epochNanos =
             getStartNanos(entry) + sleptNanosByTrace.getOrDefault(query.traceId(), 0L);
-        long offsetNanos =
-            clockOffsets.getOrDefault(entry.position().traceId(), Duration.ZERO).toNanos();
+        Duration offset = clockOffsets.get(entry.position().traceId());
+        long monotonicBase = estimateMonotonicOffset(entry.origin());
+        long offsetNanos = offset == null ? 0 : offset.toNanos();
+        long monotonicOffsetNanos =
+            offset == null
+                ? 0
+                : offsetNanos + Math.floorMod(-monotonicBase, TimeUnit.MINUTES.toNanos(1));
         return Optional.of(
             new TaskValues(
                 epochNanos + offsetNanos,
-                epochNanos + estimateMonotonicOffset(entry.origin()),
-                values == null ? List.of() : shiftReadings(values, offsetNanos),
+                epochNanos + monotonicBase + monotonicOffsetNanos,
+                values == null
+                    ? List.of()
+                    : shiftReadings(values, offsetNanos, monotonicOffsetNanos),
                 perturbation));
       }
     }
     return Optional.empty();
   }
 
-  private static List<ConsumedValue> shiftReadings(List<ConsumedValue> values, long offsetNanos) {
+  private static List<ConsumedValue> shiftReadings(
+      List<ConsumedValue> values, long epochOffsetNanos, long monotonicOffsetNanos) {
     return values.stream()
         .map(
             value ->
-                value.source() == ConsumedValue.Source.EPOCH_NANOS
-                    ? new ConsumedValue(
-                        value.source(), value.callerHash(), value.value() + offsetNanos)
-                    : value)
+                new ConsumedValue(
+                    value.source(),
+                    value.callerHash(),
+                    value.value()
+                        + switch (value.source()) {
+                          case EPOCH_NANOS -> epochOffsetNanos;
+                          case MONOTONIC_NANOS -> monotonicOffsetNanos;
+                          case RANDOM_BITS, UUID_BITS -> 0;
+                        }))
         .toList();
   }
 

@@ -95,6 +95,7 @@ class RerunIT extends ScenarioContract {
     assertThat(rerunBundle(coupon, "lock-unless-exempt")).isEqualTo(3);
     assertThat(rerunBundle(coupon, "lock-of-second")).isIn(1, 3);
     assertThat(rerunBundle(coupon, "lock-of-day")).isIn(1, 3);
+    assertThat(rerunBundle(coupon, "lock-of-monotonic-minute")).isIn(1, 3);
     assertThat(List.of(rerunBundle(sale, "unchecked"), rerunBundle(coupon, "unchecked")))
         .containsOnly(3);
     checkSecondInstance(coupon);
@@ -122,6 +123,8 @@ class RerunIT extends ScenarioContract {
             "lock-of-pod",
             3,
             "lock-of-slot",
+            3,
+            "file-lock",
             3);
     Map<String, Integer> actual = new HashMap<>();
     for (String build : expected.keySet()) {

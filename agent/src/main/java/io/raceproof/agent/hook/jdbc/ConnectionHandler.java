@@ -26,6 +26,7 @@ final class ConnectionHandler implements CallHandler {
           "prepareCall",
           "clientPrepareStatement",
           "serverPrepareStatement" -> {
+        session.redirectClock(call);
         Object statement = requireNonNull(call.invokeDriver());
         // Reading the stack costs more than all other work for a statement.
         if (!(argument instanceof String known && session.isApplicationSql(known))

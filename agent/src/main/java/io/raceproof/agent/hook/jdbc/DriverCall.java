@@ -23,6 +23,7 @@ final class DriverCall {
   /** Allocated first, because a failure to allocate it later would make the driver run again. */
   private final HostException hostException = new HostException();
 
+  private Object[] driverArguments;
   private boolean returned;
   private @Nullable Object result;
   private @Nullable Throwable thrown;
@@ -31,6 +32,7 @@ final class DriverCall {
     this.target = target;
     this.method = method;
     this.arguments = arguments;
+    driverArguments = arguments;
   }
 
   Object getTarget() {
@@ -64,6 +66,14 @@ final class DriverCall {
     return index < arguments.length ? arguments[index] : null;
   }
 
+  /**
+   * Gives the driver {@code sql} as the first argument. {@link #getArgument} keeps the original.
+   */
+  void replaceSql(String sql) {
+    driverArguments = arguments.clone();
+    driverArguments[0] = sql;
+  }
+
   /** Calls the driver unless it has already run, and throws what it throws. */
   @Nullable Object invokeDriver() throws Throwable {
     if (returned) {
@@ -73,7 +83,7 @@ final class DriverCall {
       throw thrown;
     }
     try {
-      result = method.invoke(target, arguments);
+      result = method.invoke(target, driverArguments);
       returned = true;
       return result;
     } catch (InvocationTargetException e) {

@@ -1,6 +1,7 @@
 package io.raceproof.agent.hook.jdbc;
 
 import io.raceproof.agent.context.AgentRuntime;
+import io.raceproof.stores.sql.model.PostgresClock;
 import io.raceproof.stores.sql.model.SqlDialect;
 import io.raceproof.stores.sql.model.SqlIdentity;
 import io.raceproof.stores.sql.model.SqlRequest.Kind;
@@ -123,6 +124,15 @@ final class Session {
 
   SqlTemplate getTemplate(String sql) {
     return Templates.getTemplate(sql, identity.dialect());
+  }
+
+  /** In a sandbox, makes the SQL that {@code call} passes read the sandbox's clock. */
+  void redirectClock(DriverCall call) {
+    if (AgentRuntime.getBackend().isReplay()
+        && identity.dialect() == SqlDialect.POSTGRESQL
+        && call.getArgument(0) instanceof String sql) {
+      call.replaceSql(PostgresClock.replaceFunctions(sql));
+    }
   }
 
   /** Notes a successful call of the connection's method {@code setterName}. */

@@ -11,6 +11,7 @@ import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.stores.sql.model.Execution;
+import io.raceproof.stores.sql.model.PostgresClock;
 import io.raceproof.stores.sql.model.SqlClassifier;
 import io.raceproof.stores.sql.model.SqlDialect;
 import io.raceproof.stores.sql.model.SqlIdentity;
@@ -241,9 +242,7 @@ final class SqlCommand {
       if (AgentRuntime.getBackend().isReplay()) {
         EventContent pending = content.createContent(task.getRedactor());
         command.gate(pending.operation(), pending.accesses()).join();
-        if (source != null
-            && header.identity().dialect() == SqlDialect.MYSQL
-            && !PREVIOUS_RESULT.matcher(operation).find()) {
+        if (source != null && needsServerClock(expected)) {
           setServerClock(source, pending.operation());
         }
       }
@@ -252,6 +251,15 @@ final class SqlCommand {
       reportFailure(failure);
       return null;
     }
+  }
+
+  private boolean needsServerClock(List<Execution> executions) {
+    return header.identity().dialect() == SqlDialect.MYSQL
+        ? !PREVIOUS_RESULT.matcher(executions.get(0).statement().template()).find()
+        : executions.stream()
+            .map(execution -> execution.statement().template())
+            .distinct()
+            .anyMatch(PostgresClock::readsClock);
   }
 
   /** Gives the session the time that the sandbox assigns to the {@code pending} statement. */

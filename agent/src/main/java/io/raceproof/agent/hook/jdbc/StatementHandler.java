@@ -29,6 +29,9 @@ final class StatementHandler implements CallHandler {
   @Override
   public @Nullable Object handleCall(DriverCall call) throws Throwable {
     Statement statement = (Statement) call.getTarget();
+    if (call.getName().startsWith("execute") || call.getName().equals("addBatch")) {
+      session.redirectClock(call);
+    }
     return switch (call.getName()) {
       case "execute", "executeQuery", "executeUpdate", "executeLargeUpdate" ->
           session.executeStatements(splitWrites(bindStatement(call)), statement, call);

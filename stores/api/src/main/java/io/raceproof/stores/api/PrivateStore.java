@@ -3,9 +3,11 @@ package io.raceproof.stores.api;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.gate.SideEffect;
 import io.raceproof.protocol.run.StoreState;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A private server that holds keys or rows. */
@@ -54,4 +56,15 @@ public interface PrivateStore extends PrivateServer {
    * the next reset.
    */
   default void shiftClock(Duration offset) {}
+
+  /** Applies {@code setting} to the time that later commands read. */
+  default void setClock(ClockSetting setting) {}
+
+  /**
+   * Lists the messages that {@code commands} made this server send to its other clients, and that
+   * no event shows.
+   */
+  default List<SideEffect> listSideEffects(List<Event> commands) {
+    return List.of();
+  }
 }

@@ -92,4 +92,9 @@ public interface StoreDriver extends ServerDriver {
   default boolean isBlockingRead(Event command) {
     return false;
   }
+
+  /** Whether {@code command} reads a clock that {@link PrivateStore#setClock} cannot change. */
+  default boolean readsRealClock(Event command) {
+    return false;
+  }
 }

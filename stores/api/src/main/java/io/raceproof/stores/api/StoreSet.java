@@ -9,11 +9,13 @@ import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.finding.SandboxException;
+import io.raceproof.protocol.gate.SideEffect;
 import io.raceproof.protocol.run.StoreState;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -23,6 +25,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -50,6 +53,7 @@ public final class StoreSet implements Closeable {
 
   private final ServerTable servers;
   private StoreNames names;
+  private ClockSetting clockSetting = ClockSetting.NONE;
   private List<Event> witnessEvents = List.of();
   private volatile Consumer<StoreRoute> routeListener = route -> {};
 
@@ -354,6 +358,48 @@ public final class StoreSet implements Closeable {
     listStores(root -> true).forEach(store -> store.shiftClock(offset));
   }
 
+  /** Lets commands read a time that is {@code offset} ahead, until the next reset. */
+  public synchronized void setClockOffsets(Duration offset) {
+    setClocks(new ClockSetting(clockSetting.fixedTime(), offset));
+  }
+
+  /** Lets commands read {@code time} plus the offset, until the next reset. */
+  public synchronized void fixClocks(Instant time) {
+    setClocks(new ClockSetting(time, clockSetting.offset()));
+  }
+
+  private synchronized void setClocks(ClockSetting setting) {
+    clockSetting = setting;
+    listStores(root -> true).forEach(store -> store.setClock(setting));
+  }
+
+  /**
+   * Finds a command of {@code runEvents} that reads a clock to which the current setting does not
+   * apply.
+   */
+  public synchronized Optional<Event> findRealClockRead(List<Event> runEvents) {
+    return clockSetting.equals(ClockSetting.NONE)
+        ? Optional.empty()
+        : StoreDrivers.streamStoreDrivers()
+            .flatMap(
+                driver -> listCommands(runEvents, driver).stream().filter(driver::readsRealClock))
+            .findFirst();
+  }
+
+  /** As {@link PrivateStore#listSideEffects}, on every server. */
+  public synchronized List<SideEffect> listSideEffects(List<Event> runEvents) {
+    List<SideEffect> effects = new ArrayList<>();
+    servers
+        .getActiveServers()
+        .forEach(
+            (root, server) -> {
+              if (server instanceof PrivateStore store) {
+                effects.addAll(store.listSideEffects(filterByServer(runEvents, root)));
+              }
+            });
+    return effects;
+  }
+
   /** Expires {@code key}; returns false if it is absent or has no time to live. */
   public synchronized boolean fireExpiry(Resource key) throws IOException {
     for (PrivateStore store : listStores(root -> names.isHeldBy(key, root))) {
@@ -445,6 +491,7 @@ public final class StoreSet implements Closeable {
       for (Seed seed : deriveSeeds().values()) {
         seed.resetStores();
       }
+      setClocks(ClockSetting.NONE);
     }
 
     @Override

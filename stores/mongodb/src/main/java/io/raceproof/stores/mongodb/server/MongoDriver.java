@@ -227,4 +227,9 @@ public final class MongoDriver implements StoreDriver {
                             .selectIdentifying()
                             .mayMatch(document, document::hasField)));
   }
+
+  @Override
+  public boolean readsRealClock(Event command) {
+    return command.operation().request().toUtf8().contains("\"$$NOW\"");
+  }
 }

@@ -70,6 +70,19 @@ class SeedingTest {
   }
 
   @Test
+  void onlyTheVariableNowReadsTheRealClock() {
+    for (String operand : List.of("$$NOW", "$checkedAt")) {
+      addEvent(
+          run,
+          1,
+          "{'find':'c','filter':{'$expr':{'$gt':['$expires','" + operand + "']}}}",
+          "{'documents':[]}");
+    }
+
+    assertThat(run).map(new MongoDriver()::readsRealClock).containsExactly(true, false);
+  }
+
+  @Test
   void doesNotKnowWhatAViewReturns() {
     schema = new CollectionSchema(Document.of("viewOn", "accounts"), List.of());
     addEvent(recorded, 1, FIND, "{'documents':[{'_id':1,'total':5}]}");

@@ -2,6 +2,7 @@ package io.raceproof.stores.redis.server;
 
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Event;
+import io.raceproof.stores.api.ClockSetting;
 import io.raceproof.stores.redis.model.RedisCommand;
 import io.raceproof.stores.redis.model.RedisPoll;
 import io.raceproof.stores.redis.model.RedisScripts;
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -50,6 +52,7 @@ final class CommandRewriter {
 
   private long tickMicros = 1;
   private long elapsedMicros;
+  private ClockSetting clockSetting = ClockSetting.NONE;
   private String choiceKey = "";
   private @Nullable Event recordedChoice;
 
@@ -128,6 +131,11 @@ final class CommandRewriter {
     tickMicros = SHIFTED_TICK_MICROS;
   }
 
+  /** Changes the reply to TIME. A time to live ends only as a schedule's step. */
+  synchronized void setClock(ClockSetting setting) {
+    clockSetting = setting;
+  }
+
   synchronized void prepareChoice(String stepKey, @Nullable Event recordedCommand) {
     choiceKey = stepKey;
     recordedChoice = recordedCommand;
@@ -171,7 +179,9 @@ final class CommandRewriter {
             + "local frozen_millis, time_micros, checks_keys = "
             + frozenMillis
             + ", "
-            + (TimeUnit.MILLISECONDS.toMicros(frozenMillis) + elapsedMicros)
+            + (TimeUnit.MILLISECONDS.toMicros(
+                    clockSetting.applyTo(Instant.ofEpochMilli(frozenMillis)).toEpochMilli())
+                + elapsedMicros)
             + ", "
             + checksKeys
             + "\n"

@@ -8,6 +8,7 @@ import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.run.StoreState;
 import io.raceproof.protocol.run.StoredValue;
 import io.raceproof.stores.api.Checkpoint;
+import io.raceproof.stores.api.ClockSetting;
 import io.raceproof.stores.api.PrivateBroker;
 import io.raceproof.stores.api.PrivateStore;
 import io.raceproof.stores.api.QueuedMessage;
@@ -295,6 +296,11 @@ final class RedisStore implements PrivateStore, PrivateBroker {
   @Override
   public void shiftClock(Duration offset) {
     rewriter.shiftClock();
+  }
+
+  @Override
+  public void setClock(ClockSetting setting) {
+    rewriter.setClock(setting);
   }
 
   @Override

@@ -30,6 +30,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -596,6 +597,19 @@ class RedisStoreTest {
     assertThat(client.sendCommand("TIME")).isEqualTo(times.get(0));
     stores.shiftClocks(Duration.ofSeconds(1));
     assertThat(client.sendCommand("TIME")).isNotIn(times);
+  }
+
+  @Test
+  void timeFollowsAnExperimentsClockUntilTheNextReset() throws IOException {
+    client.recordCommand("GET price");
+    Seed seed = resetToRecording();
+
+    stores.setClockOffsets(Duration.ofSeconds(60));
+    assertThat(client.sendCommand("TIME")).startsWith("[1700000060,");
+    stores.fixClocks(Instant.ofEpochSecond(1_800_000_000));
+    assertThat(client.sendCommand("EVAL return(redis.call('time')) 0")).startsWith("[1800000060,");
+    seed.resetStores();
+    assertThat(client.sendCommand("TIME")).startsWith("[1700000000,");
   }
 
   @Test

@@ -19,7 +19,7 @@ public record SqlTemplate(String text, List<SqlValue> slots) {
   private static final String COMMON_TOKENS =
       "|(?<word>[\\p{L}_@][\\p{L}\\d_$]*+)|(?<number>0x\\p{XDigit}++|\\d++(?:\\.\\d++)?(?:[eE][-+]?\\d{1,2})?)|(?<parameter>\\?\\??)";
   private static final String ESCAPED_STRING = "'(?:[^'\\\\]++|\\\\.|'')*+'";
-  private static final Pattern POSTGRESQL_TOKEN =
+  static final Pattern POSTGRESQL_TOKEN =
       Pattern.compile(
           "(?<space>(?:\\s++|--[^\\n]*+|/\\*.*?\\*/)++)|(?<name>\"[^\"]*+\")"
               + "|(?<string>[eE]"

@@ -11,8 +11,10 @@ import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.finding.SandboxException;
+import io.raceproof.protocol.gate.SideEffect;
 import io.raceproof.protocol.io.LoopbackPorts;
 import io.raceproof.protocol.run.StoreState;
+import io.raceproof.stores.api.ClockSetting;
 import io.raceproof.stores.api.PrivateStore;
 import io.raceproof.stores.api.Seed;
 import io.raceproof.stores.api.StoreEnvironment;
@@ -199,14 +201,19 @@ final class SqlStore implements PrivateStore {
         : new Operation(
             Protocol.SQL,
             pending.target(),
-            Bytes.ofUtf8("SET timestamp = " + clock.takeTime()),
+            Bytes.ofUtf8(clock.takeSetting(SqlIdentity.valueOf(pending.target()).dialect())),
             Bytes.EMPTY,
             Completion.PENDING);
   }
 
+  @Override
+  public synchronized void setClock(ClockSetting setting) {
+    clock.applySetting(setting);
+  }
+
   /**
-   * PostgreSQL's clock cannot be set. If a column keeps only whole seconds, this waits for the
-   * next.
+   * PostgreSQL's defaults keep the real clock. If a column keeps only whole seconds, this waits for
+   * the next.
    */
   @Override
   public synchronized void shiftClock(Duration offset) {
@@ -242,6 +249,13 @@ final class SqlStore implements PrivateStore {
       }
     }
     return new ServerSeed(events, replayed);
+  }
+
+  @Override
+  public synchronized List<SideEffect> listSideEffects(List<Event> commands) {
+    return databases.values().stream()
+        .flatMap(database -> new Notifications(database).listSideEffects(commands).stream())
+        .toList();
   }
 
   @Override

@@ -1,0 +1,129 @@
+package com.example.deployed;
+
+import com.example.scenario.ScenarioServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/**
+ * Races whose result depends on work that no trace follows, or on the database's clock. Arguments:
+ * the service's port and the database's URL. In a statement, {@code @} stands for the scenario's
+ * table. A scenario's twin {@code NAME-fixed} claims its row atomically.
+ */
+public final class OutsideWorkScenarios {
+  private static final long OVERLAP_MILLIS = 500;
+  private static final String BUILD = Objects.toString(System.getenv("BUILD"), "");
+  private static final Queue<String> QUEUED_IDS = new ConcurrentLinkedQueue<>();
+
+  private final List<String> pendingIds = Collections.synchronizedList(new ArrayList<>());
+
+  private final int port;
+
+  private OutsideWorkScenarios(int port) {
+    this.port = port;
+  }
+
+  public static void main(String[] arguments) throws IOException, SQLException {
+    DriverManager.getConnection(arguments[1], "root", "").close();
+    OutsideWorkScenarios service = new OutsideWorkScenarios(Integer.parseInt(arguments[0]));
+    ScenarioServer.startServer(
+        service.port,
+        (scenario, key) -> {
+          try (Connection connection = DriverManager.getConnection(arguments[1], "root", "")) {
+            Row row = new Row(connection, "t_" + scenario.replace('-', '_'), key.split(":", -1)[1]);
+            if (scenario.equals("lease")) {
+              sellUnderLease(row);
+            } else {
+              service.payOrder(row, scenario);
+            }
+          }
+        });
+  }
+
+  private void payOrder(Row row, String scenario) throws SQLException, InterruptedException {
+    if (!row.execute("SELECT status FROM @ WHERE id = #").equals("open")) {
+      return;
+    }
+    Thread.sleep(OVERLAP_MILLIS);
+    row.connection.setAutoCommit(false);
+    if (scenario.startsWith("notify")) {
+      row.execute("SELECT pg_notify('charges', '#')");
+    }
+    String guard = scenario.endsWith("-fixed") ? " AND status = 'open'" : "";
+    if (row.execute("UPDATE @ SET status = 'paid' WHERE id = #" + guard).equals("0")) {
+      row.connection.rollback();
+      return;
+    }
+    row.connection.commit();
+    switch (scenario) {
+      case "list", "list-fixed" -> pendingIds.add(row.id);
+      case "queue" -> QUEUED_IDS.add(row.id);
+      case "socket" -> sendWithoutHook();
+      default -> new Receipt(new ArrayList<>()).lines().add(row.id);
+    }
+  }
+
+  /** Nothing listens on this port of the test's range, so the request ignores a failure. */
+  private void sendWithoutHook() {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port + 1)) {
+      socket
+          .getOutputStream()
+          .write(
+              "POST /charges HTTP/1.1\r\nHost: localhost\r\nContent-Length: 0\r\n\r\n"
+                  .getBytes(StandardCharsets.UTF_8));
+      socket.getInputStream().read();
+    } catch (IOException refused) {
+      // The charge is not part of the response.
+    }
+  }
+
+  /**
+   * {@code BUILD} is unset, a lease's length, or {@code minute} for a lock that is named after the
+   * database's.
+   */
+  private static void sellUnderLease(Row row) throws SQLException, InterruptedException {
+    String name =
+        BUILD.equals("minute") ? "to_char(current_timestamp, 'YYYYMMDDHH24MI')::bigint" : "#";
+    if (!BUILD.isEmpty()
+        && row.execute(
+                "INSERT INTO leases VALUES (%s, now() + interval '%s') ON CONFLICT (id) DO UPDATE SET expires = excluded.expires WHERE leases.expires < now()"
+                    .formatted(name, BUILD.equals("minute") ? "1 hour" : BUILD))
+            .equals("0")) {
+      throw new ScenarioServer.Refusal();
+    }
+    long quantity = Long.parseLong(row.execute("SELECT quantity FROM @ WHERE id = #"));
+    Thread.sleep(6 * OVERLAP_MILLIS);
+    row.execute("UPDATE @ SET quantity = " + (quantity - 3) + " WHERE id = #");
+    if (!BUILD.isEmpty()) {
+      row.execute("DELETE FROM leases WHERE id = " + name);
+    }
+  }
+
+  /** Ends with its request. */
+  private record Receipt(List<String> lines) {}
+
+  private record Row(Connection connection, String table, String id) {
+    /** Returns the first cell or the update count. {@code #} stands for the row's id. */
+    String execute(String sql) throws SQLException {
+      try (Statement statement = connection.createStatement()) {
+        if (!statement.execute(sql.replace("@", table).replace("#", id))) {
+          return Integer.toString(statement.getUpdateCount());
+        }
+        ResultSet rows = statement.getResultSet();
+        return rows.next() ? rows.getString(1) : "";
+      }
+    }
+  }
+}
