@@ -5,8 +5,8 @@ The table has the bugs that were known at `16e159c7`, and all that were found in
 
 | State | Meaning | Rows |
 |---|---|---|
-| Fixed | The named test guards the fix | 169 |
-| Open | The named test or case is expected to fail, and a named command has shown the bug. A bug that is partly fixed is open, with what remains | 248 |
+| Fixed | The named test guards the fix | 182 |
+| Open | The named test or case is expected to fail, and a named command has shown the bug. A bug that is partly fixed is open, with what remains | 250 |
 | No possible fix | A journal entry shows that | 0 |
 | Scope | A [limit](../docs/limits.md) that breaks no promise | 10 |
 
@@ -443,7 +443,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | check-12 | A double charge is only an anomaly if its replies share a merchant's id | Open | `open/slices/merchant-id` | [shared-id-is-one-receipt](bugs/shared-id-is-one-receipt.md) |
 | check-13 | No test covers the choice of the leader's bulk queues, `CpuSaturation`, or the analysis backlog's bound in seconds | Open | None | [review-of-controller-tests](review-of-controller-tests.md) |
 | check-14 | A reader's probe that gets no response gives a false report | Fixed | `ProbeRunnerTest` | [unanswered-probe](bugs/unanswered-probe.md) |
-| check-15 | A run may end while a process opens its first store connection, and a probe's other doubts are dropped | Open | None | [unanswered-probe](bugs/unanswered-probe.md) |
+| check-15 | A run may end while a process opens its first store connection | Open | None | [unanswered-probe](bugs/unanswered-probe.md) |
 | check-16 | A real bug, `artworkreferences`, was refuted in one of two runs | Open | `corpus/verify --set 6` | The cause is not shown |
 | check-17 | At a load average near 300, late batches left 16 of 45 bugs `incomplete` | Open | `corpus/verify --set 5` | The cause is not shown. A run at a load average near 100 reproduced 44 |
 | upgrades-1 | A fixed report is reopened and posted if the callee that fixed it cannot start | Fixed | `SliceSearchTest`, `finds/rollout/callee-refused-pull`, `finds/rollout/callee-start-failure`, `finds/rollout/hung-registry` | [rerun-with-a-stubbed-callee](bugs/rerun-with-a-stubbed-callee.md) |
@@ -452,7 +452,22 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | upgrades-4 | The build of a stubbed callee is neither recorded nor pinned | Fixed | `BuildChoiceTest`, `finds/rollout/callee-recorded`, `finds/rollout/callee-canary` | [lost-pins](bugs/lost-pins.md) |
 | upgrades-5 | Only the shown proof pins a build | Fixed | `RerunBuildsTest`, `BuildChoiceTest`, `finds/rollout/hotfix-beside-canary`, `finds/rollout/reopened-canary`, `finds/rollout/upgraded-canary` | [lost-pins](bugs/lost-pins.md) |
 | upgrades-6 | A canary's return does not reopen its report | Fixed | `RerunBuildsTest`, `finds/rollout/canary-restart` | [lost-pins](bugs/lost-pins.md) |
+| frameworks-1 | A cache row that expires by the database's `now()` is reported as stale for good | Fixed | `PostgresClockTest`, `OutsideWorkIT`, `finds/frameworks/expiring-row`, `finds/frameworks/swept-row` | [database-clock-stands-still](bugs/database-clock-stands-still.md) |
+| frameworks-2 | A cache that a job clears by `FLUSHDB` is reported | Fixed | `IndirectRepairTest`, `ImplicitAccessIT`, `finds/frameworks/flushdb` | [repair-without-the-key](bugs/repair-without-the-key.md) |
+| frameworks-3 | A cache whose keys hold a generation is reported | Fixed | `IndirectRepairTest`, `finds/frameworks/cache-generation` | [repair-without-the-key](bugs/repair-without-the-key.md) |
+| frameworks-4 | A JSON `null` counts as an idempotency key | Fixed | `IdempotencyKeysTest`, `finds/frameworks/null-key` | [null-idempotency-key](bugs/null-idempotency-key.md) |
+| frameworks-5 | A double charge that a list or queue of ids hands to a job is refuted | Fixed | `OutsideWorkIT`, `finds/frameworks/pending-list`, `finds/frameworks/queue-of-ids` | [work-outside-the-trace](bugs/work-outside-the-trace.md) |
+| frameworks-6 | A double charge that `NOTIFY` hands over is refuted | Fixed | `OutsideWorkIT`, `finds/frameworks/pg-notify` | [work-outside-the-trace](bugs/work-outside-the-trace.md) |
+| frameworks-7 | An unawaited double charge by a client without a hook is refuted | Fixed | `OutsideWorkIT`, `finds/frameworks/jetty-client`, `finds/frameworks/apache-async-client` | [work-outside-the-trace](bugs/work-outside-the-trace.md) |
+| frameworks-8 | A short lease by the database's clock is `fixed` | Fixed | `OutsideWorkIT`, `finds/frameworks/database-lease` | [database-clock-stands-still](bugs/database-clock-stands-still.md) |
+| frameworks-9 | An idempotency key with the database's minute or the second of `nanoTime` is `fixed` | Fixed | `OutsideWorkIT`, `RerunIT`, `finds/frameworks/database-time-key`, `finds/frameworks/nano-time-key` | [database-clock-stands-still](bugs/database-clock-stands-still.md) |
+| frameworks-10 | A lock file in each instance's own directory is `fixed` | Fixed | `RerunIT`, `finds/frameworks/file-lock` | [lock-file-guards-a-rerun](bugs/lock-file-guards-a-rerun.md) |
 | frameworks-11 | A double charge whose class looks harmless is only an anomaly after four minutes in the queue | Fixed | `RecheckTest` | [refund-search-comes-too-late](bugs/refund-search-comes-too-late.md) |
+| frameworks-12 | A double charge in a parallel stream is `inconclusive` | Fixed | `RunLogTest`, `finds/frameworks/parallel-stream` | [parallel-calls-of-one-site](bugs/parallel-calls-of-one-site.md) |
+| frameworks-13 | A secret in a key of Spring's Redis cache stays in clear | Fixed | `KeyNamesTest`, `finds/frameworks/cache-key` | [cache-key-with-two-colons](bugs/cache-key-with-two-colons.md) |
+| frameworks-14 | The row in PostgreSQL's error stays in clear in a response | Fixed | `FailClosedTest` | [failing-row-in-a-response](bugs/failing-row-in-a-response.md) |
+| frameworks-15 | A double charge that a map hands to a job is refuted | Open | `open/frameworks/pending-map` | [work-outside-the-trace](bugs/work-outside-the-trace.md) |
+| frameworks-16 | A short lease whose end a PostgreSQL routine or view tests by `now()` is `fixed` | Open | `open/frameworks/routine-lease` | [database-clock-stands-still](bugs/database-clock-stands-still.md) |
 | overload-1 | An inconclusive recheck leaves a refunded duplicate a report | Fixed | `RecheckTest`, `finds/history/paused-recheck` | [refund-search-comes-too-late](bugs/refund-search-comes-too-late.md) |
 | overload-3 | After a controller outage of over two minutes, its double charges are only anomalies | Fixed | `RetentionTest`, `finds/history/controller-outage` | [refund-search-comes-too-late](bugs/refund-search-comes-too-late.md) |
 | upgrades-7 | A double charge that waits 105 s in the queue before the switch to format 5 is only an anomaly | Open | None | [refund-search-comes-too-late](bugs/refund-search-comes-too-late.md) |
