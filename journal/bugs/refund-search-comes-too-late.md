@@ -4,7 +4,7 @@
 
   | How it showed | Cause | Fix |
   |---|---|---|
-  | A charge before a failed version check waited four minutes in the queue | Only suspicious classes were searched early, and a lost compare-and-set looks harmless | The collector says whether the traces repeat a call to one route with a common id, and each such candidate is searched |
+  | A charge before a failed version check waited four minutes in the queue | Only suspicious classes were searched early, and a lost compare-and-set looks harmless | The collector says whether the traces repeat a call to one route with a common id, and each such candidate is searched. Those without an anomaly come last, because equal amounts make many harmless checkouts look so |
   | The controllers were down for 150 s | Storing a candidate, or the first heartbeat, ended the log's pin before the leader had searched | A pin that is over 45 s old lasts 30 s longer in those two cases. The leader no longer pauses for 100 ms between due searches |
   | A charge was queued during an upgrade | Only format 5 searches early | The upgrade adds the searches of queued jobs and pending rechecks |
 

@@ -4,7 +4,6 @@ import io.raceproof.controller.blob.BlobId;
 import io.raceproof.protocol.cluster.LaterCalls;
 import io.raceproof.protocol.event.EventId;
 import io.raceproof.protocol.witness.Witness;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The searches for calls that may offset a candidate's effects, by occurrence and oldest first. A
@@ -34,16 +34,22 @@ public final class LaterCallTable {
    * @param candidate is not kept for this search
    * @param endMicros that of the witness
    * @param searchedMicros the time of the last search, or at first {@code endMicros}
+   * @param lowPriority whether only a repeated call suggests a race, as in many harmless conflicts
    */
   public record Search(
       String occurrenceId,
       String signatureId,
       BlobId candidate,
       long endMicros,
-      long searchedMicros) {}
+      long searchedMicros,
+      boolean lowPriority) {}
 
-  public Collection<Search> listPending() {
-    return Collections.unmodifiableCollection(pending.values());
+  /** Returns the oldest first, and those of low priority last. */
+  public List<Search> listPending() {
+    return Stream.concat(
+            pending.values().stream().filter(search -> !search.lowPriority),
+            pending.values().stream().filter(Search::lowPriority))
+        .toList();
   }
 
   /** Whether a batch that is yet to be searched may change the verdict on {@code witness}. */
@@ -87,7 +93,11 @@ public final class LaterCallTable {
     if (!job.hints().likelyHarmless()
         && (job.witnessClass().isAnomalous()
             || (!job.witness().relatedTraceIds().isEmpty()
-                && pending.size() < MAX_COUNT_WITHOUT_ANOMALY))) {
+                && pending.values().stream()
+                        .filter(search -> !search.lowPriority)
+                        .limit(MAX_COUNT_WITHOUT_ANOMALY)
+                        .count()
+                    < MAX_COUNT_WITHOUT_ANOMALY))) {
       addSearch(job);
     }
   }
@@ -108,10 +118,19 @@ public final class LaterCallTable {
   }
 
   void addSearch(Job job) {
+    addSearch(job, /* lowPriority= */ false);
+  }
+
+  /** Raises the priority of a pending search, and never lowers it. */
+  void addSearch(Job job, boolean lowPriority) {
     String id = getOccurrenceId(job.witness());
-    if (!pending.containsKey(id) && !results.containsKey(id)) {
+    Search known = pending.get(id);
+    if (known == null ? !results.containsKey(id) : known.lowPriority && !lowPriority) {
       long endMicros = job.witness().endMicros();
-      pending.put(id, new Search(id, job.groupId(), job.candidate(), endMicros, endMicros));
+      long searchedMicros = known == null ? endMicros : known.searchedMicros;
+      pending.put(
+          id,
+          new Search(id, job.groupId(), job.candidate(), endMicros, searchedMicros, lowPriority));
       evictOldest(pending);
     }
   }
@@ -131,7 +150,8 @@ public final class LaterCallTable {
               search.signatureId(),
               search.candidate(),
               search.endMicros(),
-              command.searchedMicros()));
+              command.searchedMicros(),
+              search.lowPriority()));
     }
     if (!command.results().isEmpty()) {
       results.put(search.occurrenceId(), command.results());

@@ -96,10 +96,11 @@ final class ReplayTransitions {
             history.getClassHistory(witness).isUntested());
 
     jobs.addJob(job);
-    if (laterCalls != null && command.repeatsCall()) {
-      laterCalls.addSearch(job);
-    } else if (laterCalls != null) {
+    if (laterCalls != null) {
       laterCalls.addSearchIfSuspicious(job);
+      if (command.repeatsCall()) {
+        laterCalls.addSearch(job, /* lowPriority= */ !job.witnessClass().isAnomalous());
+      }
     }
     history.clearIncomplete(witness);
     evictSignatures(command.at());

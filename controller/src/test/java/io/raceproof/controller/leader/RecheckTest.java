@@ -295,21 +295,27 @@ class RecheckTest {
     leader.searcher = (candidate, known, complete, lossyServices) -> found;
     leader.state.resetState();
     leader.submitCommand(new StateCommand.UpgradeFormat(hasFormat5 ? 5 : 4, 0).encode());
-    Witness witness = Samples.moveWitness(Samples.createWitness(1, 1, anomaly), leader.now);
-    PackedCandidate packed =
-        PackedCandidate.of(Samples.createCandidate(witness, Samples.SERVICE, "build-1"));
-    leader
-        .getService(CandidateSink.class)
-        .submitCandidate(
-            new PackedCandidate(
-                witness,
-                packed.conflict(),
-                List.of(),
-                packed.compressed(),
-                /* repeatsCall= */ true));
+    submitRepeatedCall(anomaly);
     leader.submitCommand(new StateCommand.UpgradeFormat().encode());
 
     assertThat(leaseAfter(300).laterCalls()).isEqualTo(found);
+  }
+
+  @Test
+  void anomalyIsSearchedBeforeAnEarlierCandidateThatOnlyRepeatsACall() throws IOException {
+    List<Anomaly> searched = new ArrayList<>();
+    leader.searcher =
+        (candidate, known, complete, lossyServices) -> {
+          searched.add(candidate.witness().anomaly());
+          return List.of();
+        };
+    for (Anomaly anomaly : List.of(Anomaly.NONE, Anomaly.OVERWRITTEN_READ)) {
+      submitRepeatedCall(anomaly);
+    }
+
+    leader.advanceSeconds(70);
+
+    assertThat(searched).containsExactly(Anomaly.OVERWRITTEN_READ, Anomaly.NONE);
   }
 
   @Test
@@ -409,6 +415,21 @@ class RecheckTest {
                     defects,
                     List.of(),
                     false)));
+  }
+
+  private void submitRepeatedCall(Anomaly anomaly) throws IOException {
+    Witness witness = Samples.moveWitness(Samples.createWitness(1, 1, anomaly), leader.now);
+    PackedCandidate packed =
+        PackedCandidate.of(Samples.createCandidate(witness, Samples.SERVICE, "build-1"));
+    leader
+        .getService(CandidateSink.class)
+        .submitCandidate(
+            new PackedCandidate(
+                witness,
+                packed.conflict(),
+                List.of(),
+                packed.compressed(),
+                /* repeatsCall= */ true));
   }
 
   private void replayNewWitness(Verdict verdict) throws IOException {
