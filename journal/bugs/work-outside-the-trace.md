@@ -4,7 +4,7 @@
 - **How it showed:** Two requests both mark an order paid, and both hand its charge over: to a job by a list or queue of ids, to a listener by `pg_notify`, or to an HTTP client without a hook. The two writes equal one, so the double charge was `refuted`.
 - **Cause:** A clearance compared only what a run records, and nothing said that more had happened.
 - **Options:** Searching production for equal effects depends on whether the job has run yet, and finds no call of an unhooked client. Running every job after each harmless schedule costs runs for all correct flows. Both were rejected by reading.
-- **Fix:** A run now lists its side effects. The agent reports an addition to a list or queue that a field has held since before the request, unless the element carries its task. The router reports a call outside the run's traces, and the SQL store a committed notification, also by a routine or trigger. `Clearance` doubts a run that has one of them more often than every serial order, if a repetition agrees. An effect that no serial order has is taken for a report of contention, as for Redis channels.
+- **Fix:** A run now lists its side effects. The agent reports an addition to a list or queue that a field has held since before the request, unless the element carries its task or returns to a pool. The first version counted a pool's connections, which would have doubted each retry of a correct flow. The router reports a call outside the run's traces, and the SQL store a committed notification, also by a routine or trigger. `Clearance` doubts a run that has one of them more often than every serial order, if a repetition agrees. An effect that no serial order has is taken for a report of contention, as for Redis channels.
 - **Wrong guess:** The first version still refuted the charge by Apache's asynchronous client. It retried the sandbox's status 503 after a real second, and meanwhile held all five connections of its pool, so the serial runs sent nothing. Such a call now gets status 400.
 - **Tests:** `OutsideWorkIT`, and the cases `pending-list`, `queue-of-ids`, `pg-notify`, `jetty-client` and `apache-async-client`, which are `inconclusive`.
 - **Cost:** A correct flow whose consumer ignores a repeated hand-over is `inconclusive` until its key is declared `bookkeeping`.

@@ -262,7 +262,7 @@ public class JpaController {
   @Transactional
   public Map<String, ?> addItem(@PathVariable long id, @RequestBody Map<String, String> body) {
     var cart = entities.find(Cart.class, id);
-    cart.items.size();
+    var unused = cart.items.size();
     sleepMillis(Long.parseLong(body.get("sku").substring(4)));
     cart.items.add(body.get("sku"));
     return Map.of("status", "added");

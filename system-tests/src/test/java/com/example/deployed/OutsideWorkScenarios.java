@@ -2,6 +2,7 @@ package com.example.deployed;
 
 import com.example.scenario.ScenarioServer;
 import java.io.IOException;
+import java.io.StringReader;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
@@ -29,6 +30,7 @@ public final class OutsideWorkScenarios {
 
   private final List<String> pendingIds = Collections.synchronizedList(new ArrayList<>());
 
+  private final Queue<StringReader> idleReaders = new ConcurrentLinkedQueue<>();
   private final int port;
 
   private OutsideWorkScenarios(int port) {
@@ -71,6 +73,7 @@ public final class OutsideWorkScenarios {
       case "list", "list-fixed" -> pendingIds.add(row.id);
       case "queue" -> QUEUED_IDS.add(row.id);
       case "socket" -> sendWithoutHook();
+      case "pool" -> idleReaders.add(new StringReader(""));
       default -> new Receipt(new ArrayList<>()).lines().add(row.id);
     }
   }

@@ -267,11 +267,24 @@ public final class QueueCalls {
    * A queue of connections or buffers is a pool, whose elements carry no work. So is a non-blocking
    * queue of anything but the application's objects.
    */
-  public static boolean isWorkItem(Queue<?> queue, @Nullable Object element) {
+  static boolean isWorkItem(Queue<?> queue, @Nullable Object element) {
     return element != null
         && isConcurrent(queue)
-        && !(element instanceof AutoCloseable || element instanceof Buffer)
+        && !isPooled(element)
         && (queue instanceof BlockingQueue
             || CodeOwner.classify(element.getClass()) == CodeOwner.APPLICATION);
+  }
+
+  /**
+   * Whether adding {@code element} to {@code collection} may hand over work that no task follows.
+   */
+  public static boolean mayLeaveTrace(Object collection, @Nullable Object element) {
+    return !isPooled(element)
+        && !(collection instanceof Queue<?> queue
+            && (isWorkItem(queue, element) || returnsToPool(queue)));
+  }
+
+  private static boolean isPooled(@Nullable Object element) {
+    return element instanceof AutoCloseable || element instanceof Buffer;
   }
 }

@@ -25,7 +25,6 @@ import io.raceproof.protocol.gate.SideEffect;
 import java.io.IOException;
 import java.lang.instrument.Instrumentation;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -232,9 +231,8 @@ public final class ReplayBackend implements Backend {
     return task != null && (!task.isJob() || isInsideRun(task));
   }
 
-  /** A work item carries its task to the worker, whose operations are then part of the run. */
   private void reportAppend(Object collection, @Nullable Object element, String fieldName) {
-    if (!(collection instanceof Queue<?> queue && QueueCalls.isWorkItem(queue, element))) {
+    if (QueueCalls.mayLeaveTrace(collection, element)) {
       reportSideEffect(SideEffect.Kind.APPEND, fieldName);
     }
   }
