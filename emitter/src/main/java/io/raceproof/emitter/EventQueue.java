@@ -24,9 +24,6 @@ final class EventQueue {
   /** The listener runs whenever the queue has grown by this many bytes. */
   private static final long NOTIFICATION_BYTES = 256 << 10;
 
-  /** The time after which the emitter's thread lets a waiting thread of the service run. */
-  private static final long TIME_SLICE_NANOS = 400_000;
-
   /** A drain updates the shared counters in steps of this size, rather than for each event. */
   private static final long RELEASE_BYTES = 64 << 10;
 
@@ -45,7 +42,7 @@ final class EventQueue {
   private @Nullable DeferredEvent oldestUnbuilt;
   private final BuildOrder buildOrder = new BuildOrder();
   private long heldBytes;
-  private long sliceStartNanos;
+  private final TimeSlicer slicer = new TimeSlicer(System::nanoTime, this::yieldUnlessBacklogged);
 
   /** The bytes of drained events that the budget still counts. */
   private long drainedBytes;
@@ -92,7 +89,7 @@ final class EventQueue {
    * error loses only the event that was being built.
    */
   void buildEvents(Predicate<DeferredEvent> builder) {
-    sliceStartNanos = System.nanoTime();
+    slicer.beginPass();
     buildTakenEvents(builder);
     oldestUnbuilt = takeInOrder();
     buildOrder.addEvents(oldestUnbuilt);
@@ -104,7 +101,7 @@ final class EventQueue {
         event != null;
         event = buildOrder.takeNext()) {
       event.sendable = builder.test(event);
-      yieldIfDue();
+      slicer.yieldIfDue();
     }
     long addedBytes = 0;
     try {
@@ -129,17 +126,10 @@ final class EventQueue {
     }
   }
 
-  /**
-   * The kernel lets a running thread finish its time slice of several milliseconds, which would add
-   * to the latency of a request. An emitter that is falling behind keeps the CPU.
-   */
   @SuppressWarnings("ThreadPriorityCheck")
-  private void yieldIfDue() {
-    if (System.nanoTime() - sliceStartNanos >= TIME_SLICE_NANOS) {
-      if (getQueuedBytes() < 2 * NOTIFICATION_BYTES) {
-        Thread.yield();
-      }
-      sliceStartNanos = System.nanoTime();
+  private void yieldUnlessBacklogged() {
+    if (getQueuedBytes() < 2 * NOTIFICATION_BYTES) {
+      Thread.yield();
     }
   }
 
@@ -157,7 +147,7 @@ final class EventQueue {
       withheld.drainReleasedEvents(event -> consumer.accept(event, EventPart.CONTENT));
       for (int count = builtEvents.size(); count > 0; count--) {
         drainNextEvent(nowMicros, consumer, dropListener);
-        yieldIfDue();
+        slicer.yieldIfDue();
       }
       extensions.endDrain();
       withheld.enforceLimits(nowMicros);
