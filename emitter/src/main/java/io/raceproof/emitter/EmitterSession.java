@@ -182,7 +182,11 @@ public final class EmitterSession {
 
   /** The part of a tick that a growing backlog needs early. */
   void processEvents() {
-    buffer.buildEvents();
+    // A seal builds the queued events itself. After a pass of its own, it would also wait for the
+    // events that had arrived during that pass.
+    if (!canSeal() || isOutboxFull() || clock.readLocalMicros() < nextBatchMicros) {
+      buffer.buildEvents();
+    }
     sealIfDue(clock.readLocalMicros());
     sendBatches();
   }
@@ -406,8 +410,12 @@ public final class EmitterSession {
     return clock.measureLagMicros(collectorMicros, receivedLocalMicros) > MAX_CLOCK_LAG_MICROS;
   }
 
+  private boolean canSeal() {
+    return clockSynchronized && !clockSuspected && !lastSealIssued && encodesBatches;
+  }
+
   private void sealIfDue(long now) {
-    if (!clockSynchronized || clockSuspected || lastSealIssued || !encodesBatches) {
+    if (!canSeal()) {
       return;
     }
     boolean due = now >= nextBatchMicros || buffer.getQueuedBytes() > settings.bufferBytes() / 12;

@@ -97,6 +97,22 @@ class EmitterSessionTest {
   }
 
   @Test
+  void sealDoesNotWaitForTheEventsThatArriveDuringASlowBuild() {
+    advanceMillis(1100);
+    nowMicros += 250_000;
+    long burstMicros = clock.readMicros();
+    emitSlowEvents(2);
+
+    advanceMillis(50);
+
+    assertThat(getLastSeal().throughMicros()).isGreaterThan(burstMicros);
+    assertThat(listStoredEvents()).hasSize(1);
+    assertThat(clock.readMicros() - burstMicros).isLessThan(15_000_000);
+    advanceMillis(1000);
+    assertThat(listStoredEvents()).hasSize(2);
+  }
+
+  @Test
   void sealListsACommandUntilItEnds() {
     EventBuffer.PendingCommand command = session.getBuffer().beginCommand(42);
     advanceMillis(500);
@@ -857,6 +873,21 @@ class EmitterSessionTest {
 
   private void emitWrite(String key, int byteCount) {
     session.getBuffer().emitEvent(SampleEvents.createWrite(key, clock.readMicros(), byteCount));
+  }
+
+  /** Each event takes 10 s to build, and the next is emitted meanwhile. */
+  private void emitSlowEvents(int eventCount) {
+    long micros = clock.readMicros();
+    emitDeferredEvent(
+        micros,
+        EventHold.NONE,
+        () -> {
+          nowMicros += 10_000_000;
+          if (eventCount > 1) {
+            emitSlowEvents(eventCount - 1);
+          }
+          return SampleEvents.createWrite("key" + eventCount, micros, 10);
+        });
   }
 
   private void emitHeldEvent(Event event) {
