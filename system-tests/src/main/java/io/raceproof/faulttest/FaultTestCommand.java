@@ -22,6 +22,7 @@ import io.raceproof.faulttest.scenario.Overload;
 import io.raceproof.faulttest.scenario.Progress;
 import io.raceproof.faulttest.scenario.RandomFaults;
 import io.raceproof.faulttest.scenario.ReportRerunner;
+import io.raceproof.faulttest.scenario.Restores;
 import io.raceproof.faulttest.scenario.Scenario;
 import io.raceproof.faulttest.scenario.SkewedClocks;
 import io.raceproof.faulttest.scenario.SlowZone;
@@ -75,6 +76,7 @@ public final class FaultTestCommand implements Callable<Integer> {
     CHURN,
     CLOCKS,
     CONTROLLERS,
+    RESTORES,
     ZONE_LOSS,
     ZONE_OUTAGES,
     SLOW_ZONE,
@@ -131,6 +133,12 @@ public final class FaultTestCommand implements Callable<Integer> {
       names = "--decisions",
       description = "Adds anomalies, a client that decides them, and a webhook.")
   boolean withDecisions;
+
+  @Option(
+      names = "--delay-commands",
+      description =
+          "Delays and duplicates the requests of --decisions, which then have a revision.")
+  boolean delaysCommands;
 
   @Option(names = "--collectors", paramLabel = "N", description = "From 3 to 32.")
   int collectorCount = 3;
@@ -241,6 +249,9 @@ public final class FaultTestCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--hosts runs no service, so it excludes --depth and --decisions");
     }
+    if (delaysCommands && !withDecisions) {
+      throw new IllegalArgumentException("--delay-commands needs --decisions");
+    }
     boolean upgrade =
         scenarioName == ScenarioName.UPGRADE || scenarioName == ScenarioName.OFFLINE_UPGRADE;
     if (upgrade != (oldReleaseDirectory != null)) {
@@ -313,7 +324,8 @@ public final class FaultTestCommand implements Callable<Integer> {
       return new OptionalTraffic(races, null);
     }
     clients.recorder().expectOwner();
-    return new OptionalTraffic(races, new DecisionClient(endpoints, clients.recorder(), seed));
+    return new OptionalTraffic(
+        races, new DecisionClient(endpoints, clients.recorder(), seed, delaysCommands));
   }
 
   private History recordRemoteCluster(Credentials credentials) throws IOException {
@@ -339,6 +351,7 @@ public final class FaultTestCommand implements Callable<Integer> {
       case CHURN -> new Churn(Duration.ofSeconds(seconds));
       case CLOCKS -> new SkewedClocks();
       case CONTROLLERS -> new ControllerChanges(Duration.ofSeconds(seconds));
+      case RESTORES -> new Restores(Duration.ofSeconds(seconds));
       case ZONE_LOSS -> new ZoneLoss();
       case ZONE_OUTAGES -> new ZoneOutages();
       case SLOW_ZONE -> new SlowZone(Duration.ofSeconds(seconds));

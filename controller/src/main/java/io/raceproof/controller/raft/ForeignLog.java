@@ -49,6 +49,15 @@ public final class ForeignLog {
 
   /** Applies the latest snapshot and all later entries, as a restore of every voter would. */
   public void loadState(ReplicatedState state) throws IOException {
+    loadState(directory, state, Long.MAX_VALUE);
+  }
+
+  /**
+   * Applies the latest snapshot in {@code directory}, and the later entries up to {@code
+   * lastIndex}. Returns the index that {@code state} has reached.
+   */
+  public static long loadState(Path directory, ReplicatedState state, long lastIndex)
+      throws IOException {
     Path groupDirectory = StorageRepair.getGroupDirectory(directory);
     long nextIndex = loadSnapshot(groupDirectory.resolve("sm"), state) + 1;
     for (LogSegmentPath segment : RaftScrubber.listSegments(groupDirectory.resolve("current"))) {
@@ -62,6 +71,9 @@ public final class ForeignLog {
           null,
           entries::add);
       for (LogEntryProto entry : entries) {
+        if (entry.getIndex() > lastIndex) {
+          break;
+        }
         if (entry.getIndex() > nextIndex) {
           throw new IOException(directory + " lacks log entry " + nextIndex);
         }
@@ -73,6 +85,7 @@ public final class ForeignLog {
         }
       }
     }
+    return nextIndex - 1;
   }
 
   /** Returns the index of the last entry that the snapshot holds, or -1 without one. */

@@ -1,5 +1,6 @@
 package io.raceproof.faulttest.check;
 
+import io.raceproof.faulttest.history.History;
 import io.raceproof.faulttest.history.OwnerHistory;
 import io.raceproof.protocol.finding.Decision;
 import io.raceproof.protocol.finding.Finding;
@@ -64,24 +65,32 @@ final class DecisionCheck {
       }
     }
     for (OwnerHistory.Read read : owner.reads()) {
-      if (read.source() == OwnerHistory.Read.Source.MISSING_FINDING) {
+      if (read.source() != OwnerHistory.Read.Source.MISSING_FINDING) {
+        checkValue(read);
+        checkState(read);
+      } else if (findEmptyStart(read).isEmpty()) {
         addViolation(
             Violation.Rule.ANOMALIES_FOLLOW_DECISIONS,
             read.outcomeId(),
             read.startMicros(),
             "had lost its finding");
-      } else {
-        checkValue(read);
-        checkState(read);
       }
     }
   }
 
+  private Optional<History.Fault> findEmptyStart(OwnerHistory.Read read) {
+    return index.getHistory().findEmptyStart(read.startMicros(), read.endMicros());
+  }
+
   private void checkValue(OwnerHistory.Read read) {
+    // Until the restore, controllers that started empty need to know only their own writes.
+    long historyStartMicros =
+        findEmptyStart(read).map(History.Fault::startMicros).orElse(Long.MIN_VALUE);
     List<OwnerHistory.Write> writes =
         authorizedWritesByOutcome.getOrDefault(read.outcomeId(), List.of());
     Optional<OwnerHistory.Write> latest =
         writes.stream()
+            .filter(write -> write.startMicros() >= historyStartMicros)
             .filter(write -> getAppliedMicros(write) < read.startMicros())
             .reduce((earlier, later) -> later);
     boolean undecided = read.decision() == Decision.UNDECIDED;
@@ -94,7 +103,8 @@ final class DecisionCheck {
                         write.decision() == read.decision()
                             && (undecided || write.reason().equals(read.reason()))
                             && write.startMicros() <= read.endMicros()
-                            && getAppliedMicros(write) >= latestStartMicros);
+                            && (write.conditional() ? write.startMicros() : getAppliedMicros(write))
+                                >= latestStartMicros);
     if (!explained) {
       addViolation(
           Violation.Rule.DECISIONS_PERSIST,

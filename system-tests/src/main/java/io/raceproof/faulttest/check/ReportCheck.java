@@ -6,6 +6,7 @@ import io.raceproof.faulttest.history.Micros;
 import io.raceproof.faulttest.history.OwnerHistory;
 import io.raceproof.protocol.finding.Finding;
 import io.raceproof.protocol.finding.FindingState;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -59,7 +60,8 @@ final class ReportCheck {
   private void checkObservations() {
     Set<String> finalIds = finalReports.stream().map(Finding::id).collect(Collectors.toSet());
     for (History.Observation withdrawn : history.withdrawnReports()) {
-      if (!ConflictKeys.isOnViewKeys(withdrawn.finding())) {
+      if (!ConflictKeys.isOnViewKeys(withdrawn.finding())
+          && history.findEmptyStart(withdrawn.micros(), withdrawn.micros()).isEmpty()) {
         addViolation(
             Violation.Rule.REPORTS_PERSIST,
             withdrawn.finding().id()
@@ -96,22 +98,34 @@ final class ReportCheck {
             post.finding().id() + " on " + post.finding().resources() + " was posted");
       }
     }
-    Map<String, Set<String>> deliveryIdsByFinding =
-        posts.stream()
-            .collect(
-                Collectors.groupingBy(
-                    post -> post.finding().id(),
-                    Collectors.mapping(OwnerHistory.Post::deliveryId, Collectors.toSet())));
+    Map<String, List<OwnerHistory.Post>> postsByFinding =
+        posts.stream().collect(Collectors.groupingBy(post -> post.finding().id()));
     for (Finding report : finalReports) {
-      Set<String> deliveryIds = deliveryIdsByFinding.getOrDefault(report.id(), Set.of());
-      if (deliveryIds.isEmpty()) {
+      List<OwnerHistory.Post> ownPosts = postsByFinding.getOrDefault(report.id(), List.of());
+      if (ownPosts.isEmpty()) {
         addViolation(Violation.Rule.REPORTS_ARE_POSTED, report.id() + " was never posted");
-      } else if (deliveryIds.size() > 1 && !ConflictKeys.isOnViewKeys(report)) {
+      } else if (hasSecondDelivery(ownPosts) && !ConflictKeys.isOnViewKeys(report)) {
         addViolation(
             Violation.Rule.ONLY_REPORTS_ARE_POSTED,
-            report.id() + " was posted as the different deliveries " + deliveryIds);
+            report.id()
+                + " was posted as the different deliveries "
+                + ownPosts.stream().map(OwnerHistory.Post::deliveryId).distinct().toList());
       }
     }
+  }
+
+  /** Controllers that started empty may prove a race again, and post that as one new delivery. */
+  private boolean hasSecondDelivery(List<OwnerHistory.Post> posts) {
+    Set<String> deliveryIds = new HashSet<>();
+    int permittedCount = 1;
+    for (OwnerHistory.Post post : posts) {
+      if (deliveryIds.add(post.deliveryId())
+          && history.findEmptyStart(post.micros(), post.micros()).isPresent()
+          && history.findEmptyStart(Long.MIN_VALUE, posts.get(0).micros()).isEmpty()) {
+        permittedCount = 2;
+      }
+    }
+    return deliveryIds.size() > permittedCount;
   }
 
   private boolean isTrueReport(Finding finding) {

@@ -16,6 +16,8 @@ public record Violation(Rule rule, String message) {
     REPORTS_ARE_POSTED(true),
     ONLY_REPORTS_ARE_POSTED(false),
     DECISIONS_PERSIST(false),
+    COMMANDS_APPLY_ONCE(false),
+    VOTERS_AGREE(false),
     DECISIONS_NEED_THE_ADMIN_TOKEN(false),
     ANOMALIES_FOLLOW_DECISIONS(false),
     MISSING_EVENTS_BLOCK_VERDICTS(false),

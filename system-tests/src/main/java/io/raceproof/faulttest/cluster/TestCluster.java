@@ -88,6 +88,10 @@ public final class TestCluster implements AutoCloseable {
     return collectors;
   }
 
+  public List<NodeProcess> listControllers() {
+    return collectors.subList(0, CONTROLLER_COUNT);
+  }
+
   public NodeProcess getSandbox() {
     return sandboxes.get(0);
   }
@@ -135,7 +139,7 @@ public final class TestCluster implements AutoCloseable {
 
   /** Drops the controllers' traffic to each other, but not the collectors'. */
   public void partitionControllers() throws IOException {
-    for (NodeProcess source : collectors.subList(0, CONTROLLER_COUNT)) {
+    for (NodeProcess source : listControllers()) {
       network.dropApiConnections(source.getAddress());
     }
   }

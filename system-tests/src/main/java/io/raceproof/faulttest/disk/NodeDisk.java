@@ -33,6 +33,10 @@ public record NodeDisk(Path root) {
     return root.resolve("data");
   }
 
+  public Path getControllerDirectory() {
+    return getDataDirectory().resolve("controller");
+  }
+
   Path getUndoFile(long inode) {
     return root.resolve("undo").resolve(Long.toString(inode));
   }
@@ -133,9 +137,12 @@ public record NodeDisk(Path root) {
 
   /** Leaves the collector's data as it is. */
   public void restoreControllerBackup() throws IOException {
-    Path controllerDirectory = getDataDirectory().resolve("controller");
-    Directories.deleteTree(controllerDirectory);
-    copyTree(root.resolve("backup/controller"), controllerDirectory);
+    eraseControllerData();
+    copyTree(root.resolve("backup/controller"), getControllerDirectory());
+  }
+
+  public void eraseControllerData() {
+    Directories.deleteTree(getControllerDirectory());
   }
 
   /** Returns those of {@code patterns}, each of at least 8 bytes, that occur whole in some file. */

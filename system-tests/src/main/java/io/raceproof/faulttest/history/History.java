@@ -12,6 +12,7 @@ import io.raceproof.protocol.status.NodeStatus;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +51,18 @@ public record History(
       long startMicros,
       long undoneMicros,
       long endMicros,
-      boolean recovered) {}
+      boolean recovered) {
+    /** The kind that lasts from the loss of all controllers' disks until two are restored. */
+    public static final String EMPTY_START = "empty_start";
+  }
+
+  /** Returns the {@link Fault#EMPTY_START} that overlaps the interval between the two times. */
+  public Optional<Fault> findEmptyStart(long startMicros, long endMicros) {
+    return faults.stream()
+        .filter(fault -> fault.kind().equals(Fault.EMPTY_START))
+        .filter(fault -> fault.startMicros() <= endMicros && startMicros <= fault.endMicros())
+        .findFirst();
+  }
 
   /**
    * One process of a real service. It must answer requests from {@code readyMicros} until it gets

@@ -13,12 +13,14 @@ public record OwnerHistory(List<Write> writes, List<Read> reads, List<Post> post
    *
    * @param reason unique among all writes
    * @param authorized whether it had the admin token
+   * @param conditional whether it had a revision, so that it must not replace a later write
    */
   public record Write(
       String outcomeId,
       Decision decision,
       String reason,
       boolean authorized,
+      boolean conditional,
       long startMicros,
       long endMicros,
       boolean acknowledged) {}

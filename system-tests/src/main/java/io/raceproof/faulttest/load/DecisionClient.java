@@ -15,10 +15,13 @@ import io.raceproof.server.rpc.NodeClient;
 import io.raceproof.server.security.TokenKind;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  * one thread at a time.
  */
 public final class DecisionClient {
+  private static final long MAX_DELAY_MICROS = 60 * Micros.SECOND;
+
   private final Endpoints endpoints;
   private final Recorder recorder;
   private final Random random;
@@ -36,9 +41,16 @@ public final class DecisionClient {
   private final NodeClient readerClient;
   private final Map<String, String> findingIdsByOutcome = new LinkedHashMap<>();
   private final List<String> decidableOutcomeIds = new ArrayList<>();
+  private final @Nullable RevisionClient delayingClient;
+  private final Queue<DelayedCopy> delayedCopies =
+      new PriorityQueue<>(Comparator.comparingLong(DelayedCopy::dueMicros));
   private int writeCount;
 
-  public DecisionClient(Endpoints endpoints, Recorder recorder, long seed) {
+  private record DelayedCopy(long dueMicros, NodeClient.Request request) {}
+
+  /** With {@code delaysCommands}, authorized writes have a revision and arrive more than once. */
+  public DecisionClient(Endpoints endpoints, Recorder recorder, long seed, boolean delaysCommands) {
+    delayingClient = delaysCommands ? new RevisionClient(endpoints) : null;
     this.endpoints = endpoints;
     this.recorder = recorder;
     random = new Random(seed);
@@ -49,6 +61,7 @@ public final class DecisionClient {
   /** Sends one decision, and then reads that outcome's finding, another finding and the list. */
   public void decideAndRead() {
     collectAnomalies();
+    sendDelayedCopies(Micros.readClock());
     if (decidableOutcomeIds.isEmpty()) {
       return;
     }
@@ -59,8 +72,9 @@ public final class DecisionClient {
     readDecisionList(drawHost());
   }
 
-  /** Reads the list and every anomaly from every node. */
+  /** Sends the remaining copies, and reads the list and every anomaly from every node. */
   public void readAllDecisions() {
+    sendDelayedCopies(Long.MAX_VALUE);
     collectAnomalies();
     for (String host : endpoints.collectorHosts()) {
       readDecisionList(host);
@@ -90,10 +104,16 @@ public final class DecisionClient {
             Bytes.wrap(Json.encodeValue(Map.of("decision", decision, "reason", reason))),
             ClusterObserver.REQUEST_TIMEOUT);
     long startMicros = Micros.readClock();
-    boolean acknowledged = true;
+    RevisionClient revisions = authorized ? delayingClient : null;
+    boolean acknowledged;
     try {
-      (authorized ? adminClient : readerClient)
-          .sendRequest(Endpoints.formatApiUrl(drawHost()), request);
+      if (revisions == null) {
+        (authorized ? adminClient : readerClient)
+            .sendRequest(Endpoints.formatApiUrl(drawHost()), request);
+        acknowledged = true;
+      } else {
+        acknowledged = sendWithCopies(revisions, request);
+      }
     } catch (IOException | NoSuchElementException failed) {
       acknowledged = false;
     }
@@ -103,9 +123,33 @@ public final class DecisionClient {
             decision,
             reason,
             authorized,
+            revisions != null,
             startMicros,
             Micros.readClock(),
             acknowledged));
+  }
+
+  /**
+   * Schedules one copy within a second and one within a minute. One write in four has only these,
+   * as if a proxy held it until its client gave up. Returns whether the write was acknowledged.
+   */
+  private boolean sendWithCopies(RevisionClient revisions, NodeClient.Request request)
+      throws IOException {
+    NodeClient.Request command =
+        revisions.prepareCommand(drawHost(), request.method(), request.path(), request.body());
+    for (long maxDelayMicros : List.of(Micros.SECOND, MAX_DELAY_MICROS)) {
+      delayedCopies.add(
+          new DelayedCopy(Micros.readClock() + random.nextLong(maxDelayMicros), command));
+    }
+    return random.nextInt(4) > 0 && revisions.sendCommand(drawHost(), command);
+  }
+
+  private void sendDelayedCopies(long nowMicros) {
+    while (delayingClient != null
+        && !delayedCopies.isEmpty()
+        && delayedCopies.element().dueMicros() <= nowMicros) {
+      delayingClient.sendCommand(drawHost(), delayedCopies.remove().request());
+    }
   }
 
   private void readFinding(String host, String outcomeId) {

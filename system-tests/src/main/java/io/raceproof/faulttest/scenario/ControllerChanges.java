@@ -37,7 +37,7 @@ public record ControllerChanges(Duration fillTime) implements Scenario {
               && runProcedure(deployment, "restore_backups", () -> restoreBackups(cluster));
       Progress.printLine(finished ? "all procedures ended" : "a procedure failed");
     }
-    return List.of();
+    return new VoterComparison(cluster).compareVoters("the procedures");
   }
 
   private static boolean runProcedure(Deployment deployment, String kind, Procedure procedure)
@@ -54,7 +54,7 @@ public record ControllerChanges(Duration fillTime) implements Scenario {
     ClusterObserver observer = deployment.clients().observer();
     String leaderId = observer.getLeaderId();
     NodeProcess leader =
-        listControllers(deployment.cluster()).stream()
+        deployment.cluster().listControllers().stream()
             .filter(node -> node.getId().equals(leaderId))
             .findFirst()
             .orElseThrow();
@@ -67,7 +67,7 @@ public record ControllerChanges(Duration fillTime) implements Scenario {
   }
 
   private static boolean replaceDisks(TestCluster cluster) throws IOException {
-    for (NodeProcess node : listControllers(cluster)) {
+    for (NodeProcess node : cluster.listControllers()) {
       node.terminateProcess();
       node.getDisk().eraseData();
       if (!awaitReady(cluster)) {
@@ -79,7 +79,7 @@ public record ControllerChanges(Duration fillTime) implements Scenario {
 
   /** The spare takes the first controller's vote, and then returns it to an empty disk. */
   private static boolean replaceVoter(TestCluster cluster) throws IOException {
-    NodeProcess first = listControllers(cluster).get(0);
+    NodeProcess first = cluster.listControllers().get(0);
     NodeProcess spare = cluster.getSpare();
     spare.setOptions(first.getOptions());
     first.setOptions(
@@ -104,7 +104,7 @@ public record ControllerChanges(Duration fillTime) implements Scenario {
 
   /** Restores a majority at once, so that only one controller has the latest reports. */
   private static boolean restoreBackups(TestCluster cluster) throws IOException {
-    List<NodeProcess> majority = listControllers(cluster).subList(1, TestCluster.CONTROLLER_COUNT);
+    List<NodeProcess> majority = cluster.listControllers().subList(1, TestCluster.CONTROLLER_COUNT);
     for (NodeProcess node : majority) {
       node.terminateProcess();
       node.getDisk().saveBackup();
@@ -122,9 +122,5 @@ public record ControllerChanges(Duration fillTime) implements Scenario {
 
   private static boolean awaitReady(TestCluster cluster) throws IOException {
     return cluster.superviseUntilReady(TestCluster.RECOVERY_TIMEOUT);
-  }
-
-  private static List<NodeProcess> listControllers(TestCluster cluster) {
-    return cluster.getCollectors().subList(0, TestCluster.CONTROLLER_COUNT);
   }
 }

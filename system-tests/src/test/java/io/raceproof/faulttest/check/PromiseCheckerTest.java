@@ -44,7 +44,9 @@ class PromiseCheckerTest {
   private final List<OwnerHistory.Write> writes = new ArrayList<>();
   private final List<OwnerHistory.Read> reads = new ArrayList<>();
   private final List<OwnerHistory.Post> posts = new ArrayList<>();
+  private final List<History.Fault> faults = new ArrayList<>();
   private boolean withOwner;
+  private boolean conditional;
   private @Nullable OutcomeDecision shownDecision;
   private String key = ConflictKeys.formatAccountKey(0);
   private String service = "accounts";
@@ -344,6 +346,58 @@ class PromiseCheckerTest {
   }
 
   @Test
+  void rejectsDelayedWriteWithARevisionThatReplacesALaterOne() {
+    observeAnomaly();
+    conditional = true;
+    addWrite(10, Decision.ACCEPTABLE, true, false);
+    addWrite(12, Decision.BUG, true, true);
+    addRead(14, Decision.BUG, "write 12", null);
+    assertThat(findBrokenRules()).isEmpty();
+    addRead(16, Decision.ACCEPTABLE, "write 10", null);
+    assertThat(findBrokenRules()).containsExactly(Rule.DECISIONS_PERSIST);
+  }
+
+  @Test
+  void permitsEmptyControllersToLackOnlyEarlierDecisionsAndOnlyUntilTheRestore() {
+    observeAnomaly();
+    addWrite(10, Decision.BUG, true, true);
+    addEmptyStart(12, 30);
+    addRead(14, Decision.UNDECIDED, "", null);
+    assertThat(findBrokenRules()).isEmpty();
+    addRead(32, Decision.UNDECIDED, "", null);
+    assertThat(findBrokenRules()).containsExactly(Rule.DECISIONS_PERSIST);
+    reads.clear();
+    addWrite(16, Decision.ACCEPTABLE, true, true);
+    addRead(18, Decision.UNDECIDED, "", null);
+    assertThat(findBrokenRules()).containsExactly(Rule.DECISIONS_PERSIST);
+  }
+
+  @Test
+  void requiresReportFromBeforeAnEmptyStartAtTheEnd() {
+    observeFinding(8, FindingState.CONFIRMED, "");
+    addEmptyStart(12, 30);
+    withdrawnReports.add(new History.Observation(toMicros(14), observations.get(0).finding()));
+    assertThat(findBrokenRules()).isEmpty();
+    observeFinding(20, FindingState.PENDING, "");
+    assertThat(findBrokenRules()).containsExactly(Rule.REPORTS_PERSIST);
+  }
+
+  @Test
+  void permitsASecondDeliveryOnlyFromEmptyControllers() {
+    withOwner = true;
+    addEmptyStart(12, 30);
+    observeFinding(8, FindingState.CONFIRMED, "");
+    postLatestFinding("first");
+    observeFinding(20, FindingState.CONFIRMED, "");
+    postLatestFinding("second");
+    assertThat(findBrokenRules()).isEmpty();
+    posts.remove(1);
+    observeFinding(40, FindingState.CONFIRMED, "");
+    postLatestFinding("second");
+    assertThat(findBrokenRules()).containsExactly(Rule.ONLY_REPORTS_ARE_POSTED);
+  }
+
+  @Test
   void rejectsDecisionWithReaderToken() {
     observeAnomaly();
     addWrite(10, Decision.ACCEPTABLE, false, false);
@@ -398,6 +452,13 @@ class PromiseCheckerTest {
     assertThat(findBrokenRules()).containsExactly(Rule.ONLY_REPORTS_ARE_POSTED);
   }
 
+  private void addEmptyStart(int startSecond, int endSecond) {
+    long endMicros = toMicros(endSecond);
+    faults.add(
+        new History.Fault(
+            History.Fault.EMPTY_START, "", toMicros(startSecond), endMicros, endMicros, true));
+  }
+
   private void useCheckout() {
     service = "checkout0";
     depth = 15;
@@ -417,6 +478,7 @@ class PromiseCheckerTest {
             decision,
             "write " + second,
             authorized,
+            conditional,
             toMicros(second),
             toMicros(second + 1),
             acknowledged));
@@ -497,7 +559,7 @@ class PromiseCheckerTest {
             windows);
     History history =
         new History(
-            List.of(),
+            faults,
             List.of(batch, createIdleBatch()),
             List.of(new History.Emission(7, new History.SecondCount(RACE_SECOND, emittedCount))),
             List.of(
