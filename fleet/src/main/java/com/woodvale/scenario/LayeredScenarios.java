@@ -8,6 +8,7 @@ import static com.woodvale.scenario.Scenario.serve;
 import com.woodvale.platform.Component;
 import com.woodvale.platform.Handler;
 import com.woodvale.shop.LayeredOrders;
+import com.woodvale.shop.Orders;
 import com.woodvale.shop.Pages;
 import com.woodvale.util.Document;
 import java.util.List;
@@ -22,7 +23,7 @@ final class LayeredScenarios {
   private LayeredScenarios() {}
 
   static List<Variant> defineVariants() {
-    return Stream.of(defineDebits(), defineLastUnit(), definePayments())
+    return Stream.of(defineDebits(), defineLastUnit(), definePayments(), defineConfirmations())
         .flatMap(List::stream)
         .toList();
   }
@@ -113,6 +114,31 @@ final class LayeredScenarios {
             charge,
             serveOrder(LayeredOrders::orderThenReconcile),
             serve(PEER, "reconcile", LayeredOrders::refundSecondPayment)));
+  }
+
+  /** Two accepted confirmations leave the same order, but each one's checkout then charges. */
+  private static List<Variant> defineConfirmations() {
+    Scenario confirmation =
+        new Scenario(
+                93,
+                "charged-confirmation",
+                LayeredScenarios::confirmTwice,
+                serve(BACK, "create", Orders::createOrder))
+            .withReader("page", Pages.showDocument("order"));
+    return List.of(
+        confirmation.defineBug(
+            "check-first", "compare-and-set", serve(FRONT, "confirm", Orders::markPaid)),
+        confirmation.defineTwin(
+            "compare-and-set", serve(FRONT, "confirm", Orders::markPaidAtomically)));
+  }
+
+  private static void confirmTwice(Trial trial) {
+    PaymentScenarios.createOrder(trial);
+    Document request = trial.buildRequest();
+    trial.expectEqual(
+        "the count of charged checkouts",
+        Trial.countAccepted(trial.raceRequests(FRONT, "confirm", request, request)),
+        1);
   }
 
   private static Scenario defineScenario(int row, String name, Consumer<Trial> workload) {
