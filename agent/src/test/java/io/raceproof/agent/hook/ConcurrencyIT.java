@@ -19,9 +19,11 @@ import io.raceproof.protocol.event.Site;
 import io.raceproof.protocol.event.WorkerJobFrames;
 import io.raceproof.testsupport.KnownBug;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -32,6 +34,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class ConcurrencyIT {
   private HttpApp app;
+  private HttpApp virtualThreadApp;
   private final Map<String, HttpApp.Exchange> exchanges = new HashMap<>();
 
   @BeforeAll
@@ -42,6 +45,9 @@ class ConcurrencyIT {
   @AfterAll
   void stopApp() throws IOException {
     app.close();
+    if (virtualThreadApp != null) {
+      virtualThreadApp.close();
+    }
   }
 
   @ParameterizedTest
@@ -69,7 +75,6 @@ class ConcurrencyIT {
         "virtual-executor"
       })
   void joinedWorkPrecedesTheJoinerExactly(String idiom) throws Exception {
-    assumeTrue(!idiom.startsWith("virtual") || InstrumentedJvm.hasVirtualThreads());
     Event inner = findMark(idiom, "inner");
     Event after = findMark(idiom, "after");
 
@@ -274,9 +279,19 @@ class ConcurrencyIT {
   }
 
   private Event findEvent(String idiom, EventKind kind, String mark) throws Exception {
+    HttpApp target = idiom.startsWith("virtual") ? getVirtualThreadApp() : app;
     if (!exchanges.containsKey(idiom)) {
-      exchanges.put(idiom, app.post("/" + idiom, ""));
+      exchanges.put(idiom, target.post("/" + idiom, ""));
     }
-    return app.waitForEvent(exchanges.get(idiom), kind, "/mark/" + mark);
+    return target.waitForEvent(exchanges.get(idiom), kind, "/mark/" + mark);
+  }
+
+  private HttpApp getVirtualThreadApp() throws IOException {
+    if (virtualThreadApp == null) {
+      Optional<Path> javaHome = InstrumentedJvm.findVirtualThreadJdk();
+      assumeTrue(javaHome.isPresent(), "no JDK 21 or later is installed");
+      virtualThreadApp = new HttpApp(InstrumentedJvm.start(javaHome.get(), ConcurrencyApp.class));
+    }
+    return virtualThreadApp;
   }
 }

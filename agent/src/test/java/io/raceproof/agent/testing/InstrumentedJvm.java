@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.awaitility.core.ConditionTimeoutException;
 import org.awaitility.core.TerminalFailureException;
 
@@ -65,10 +66,16 @@ public final class InstrumentedJvm implements AutoCloseable {
 
   public InstrumentedJvm(List<String> javaArguments, Map<String, String> environment)
       throws IOException {
+    this(JAVA_HOME, javaArguments, environment);
+  }
+
+  private InstrumentedJvm(
+      Path javaHome, List<String> javaArguments, Map<String, String> environment)
+      throws IOException {
     List<String> command =
         new ArrayList<>(
             List.of(
-                JAVA_HOME.resolve("bin/java").toString(),
+                javaHome.resolve("bin/java").toString(),
                 "-Xmx256m",
                 "-Xverify:all",
                 "-XX:+UseSerialGC",
@@ -97,15 +104,30 @@ public final class InstrumentedJvm implements AutoCloseable {
 
   /** Runs {@code mainClass} on the test class path. */
   public static InstrumentedJvm start(Class<?> mainClass, String... arguments) throws IOException {
+    return start(JAVA_HOME, mainClass, arguments);
+  }
+
+  public static InstrumentedJvm start(Path javaHome, Class<?> mainClass, String... arguments)
+      throws IOException {
     List<String> javaArguments =
         new ArrayList<>(List.of("-cp", System.getProperty("java.class.path"), mainClass.getName()));
     javaArguments.addAll(List.of(arguments));
-    return new InstrumentedJvm(javaArguments);
+    return new InstrumentedJvm(javaHome, javaArguments, Map.of());
   }
 
-  public static boolean hasVirtualThreads() throws IOException {
-    return Files.readAllLines(JAVA_HOME.resolve("release")).stream()
-        .noneMatch(line -> line.matches("JAVA_VERSION=.(1\\d|20).*"));
+  /** Returns the tests' own JDK if it has virtual threads, or else one installed beside it. */
+  public static Optional<Path> findVirtualThreadJdk() throws IOException {
+    try (Stream<Path> siblings = Files.list(JAVA_HOME.resolve(".."))) {
+      for (Path home : Stream.concat(Stream.of(JAVA_HOME), siblings.sorted()).toList()) {
+        Path release = home.resolve("release");
+        if (Files.isRegularFile(release)
+            && Files.readAllLines(release).stream()
+                .anyMatch(line -> line.matches("JAVA_VERSION=.(2[1-9]|[3-9]\\d).*"))) {
+          return Optional.of(home);
+        }
+      }
+    }
+    return Optional.empty();
   }
 
   public List<Event> getEvents() {

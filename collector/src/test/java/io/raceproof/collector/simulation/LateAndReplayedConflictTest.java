@@ -12,6 +12,7 @@ import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.ConflictSummary;
 import io.raceproof.protocol.witness.MissingEvidence;
+import io.raceproof.testsupport.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -132,6 +133,12 @@ class LateAndReplayedConflictTest {
     endFault.run();
     cluster.queue.runFor(25 * SECOND);
     assertThat(cluster.controller.getOccurrenceCount()).isEqualTo(simulation.workload.races.size());
+  }
+
+  @Test
+  @KnownBug("surplus-occurrences")
+  void powerLossOfAllCollectorsCountsEachOccurrenceOnce() {
+    killedCollectorLosesNoUnsentOccurrence(FaultInjector.Fault.CLUSTER_POWER_LOSS, 2);
   }
 
   private void runRaces() {
