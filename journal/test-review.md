@@ -327,3 +327,17 @@ and only `PUT` and `PATCH` replace a resource (`ReversedReplacements`). The manu
 No new rule names an application, a key or an endpoint. `Retry-After` follows HTTP, and the request counter's exemption in `FeedingCounters` is narrower than it was.
 Two rules fit the cases that they came from more than the general problem: a handler is a cache, and no duplicate check, if it returns the stored value (`OrderDependence.mayBeGuard`), and
 `ResponseShapes` [guessed which parts of a reply decide](review-of-sampling-and-stubs.md).
+
+## Changes that had no review at 16e159c7
+
+A further reviewer, a model and the author of none of these changes, read their diffs.
+
+| Change | Verdict |
+|---|---|
+| `RemedyTest`, deleted (2296917b) | Sound for its inputs: the oracle no longer prints a declaration, because a question of intent is an anomaly. **A gap remains:** four remedies of the replay still print one (`CounterLists`, `ParallelLists`, `CallMoves`, `EffectAnswers`). Two tests compare the text, and none applies it to show that it decides the race |
+| `ToleratedRaceTest` (2296917b) | Looser for bugs, and [deliberate](closed-proofs.md): most that had to be reported must now be anomalies. Each row still needs one exact state, so none may be cleared. The four rows on a shared number whose reader breaks the tie were deleted, and could have stayed as anomalies |
+| `SqlTopologyIT` (97f9d7ca) | As strict: only the servers' start moved to the store script. Scenarios and assertions are unchanged |
+| The harnesses `alarms`, `connectors`, `incidents` and `misses` (135b7804, 97f9d7ca) | As strict: the removed lines started and stopped processes. No audit or verdict changed |
+| `pay_lock_digest` and `pay_lock_part`, deleted (affbc9f4) | Not verified. The commit says that they could not fail |
+| Start-up timeouts of 180 s and 90 s | Sound: each waits for the test's own server, and its expiry is a harness failure, never a pass. The 90 s include `initdb`, which had no timeout. But no case would notice an agent that delays a service's start by two minutes |
+| `StoredConstants` (4ffb984b) | It can only turn a report into an anomaly, so it makes no false report and clears nothing. It is narrow: it needs a text that is constant in all serial runs. **It can cost a report** if a line stores the race's own result as a text under each request's key, and every serial run has the same one. The checker lacks the rule, so only the oracle guards against that false report |

@@ -48,6 +48,7 @@ public final class CheckoutService {
 
   private final int index;
   private final int serviceCount;
+  private final boolean dense;
   private final UnifiedJedis redis;
   private final HttpClient client =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -74,19 +75,23 @@ public final class CheckoutService {
     }
   }
 
-  private CheckoutService(int index, int serviceCount, UnifiedJedis redis) {
+  private CheckoutService(int index, int serviceCount, boolean dense, UnifiedJedis redis) {
+    this.dense = dense;
     this.index = index;
     this.serviceCount = serviceCount;
     this.redis = redis;
   }
 
-  /** Takes the listening port, Redis's port and the number of services. */
+  /**
+   * Takes the listening port, Redis's port, the number of services, and whether each shares a key.
+   */
   public static void main(String[] arguments) throws IOException {
     int port = Integer.parseInt(arguments[0]);
     CheckoutService service =
         new CheckoutService(
             port - FIRST_PORT,
             Integer.parseInt(arguments[2]),
+            Boolean.parseBoolean(arguments[3]),
             RedisClient.create(new HostAndPort("127.0.0.1", Integer.parseInt(arguments[1]))));
     HttpServer server =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 0);
@@ -128,7 +133,12 @@ public final class CheckoutService {
   }
 
   private Reply handleOrder(Order order) throws InterruptedException {
-    updateSharedKeys(order);
+    redis.incr(COUNTER_PREFIX + index);
+    if (dense) {
+      updateDenseKeys();
+    } else {
+      updateSharedKeys(order);
+    }
     int readerIndex = getReaderIndex(serviceCount);
     if (index == readerIndex) {
       return Reply.createSuccess(readBalance(order.name));
@@ -144,9 +154,24 @@ public final class CheckoutService {
         : callSubtrees(order);
   }
 
+  /** Gives every service a session, a cached price or a log. */
+  private void updateDenseKeys() {
+    switch (index % 3) {
+      case 0 -> redis.set("session:" + index, "open", SetParams.setParams().ex(600));
+      case 1 -> {
+        if (redis.get("price:" + index) == null) {
+          redis.set("price:" + index, "1999", SetParams.setParams().ex(30));
+        }
+      }
+      default -> {
+        redis.lpush("log:" + index, "checkout");
+        redis.ltrim("log:" + index, 0, 9);
+      }
+    }
+  }
+
   /** The values are short numbers, which a bundle keeps as they were recorded. */
   private void updateSharedKeys(Order order) {
-    redis.incr(COUNTER_PREFIX + index);
     if (index == SESSION_INDEX) {
       redis.set("session", "1", SetParams.setParams().ex(600));
     } else if (index == PRICE_INDEX && redis.get("price") == null) {

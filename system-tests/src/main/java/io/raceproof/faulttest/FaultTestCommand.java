@@ -8,6 +8,7 @@ import io.raceproof.faulttest.cluster.Release;
 import io.raceproof.faulttest.cluster.TestCluster;
 import io.raceproof.faulttest.history.History;
 import io.raceproof.faulttest.history.PlantedSecrets;
+import io.raceproof.faulttest.load.CheckoutWorkload;
 import io.raceproof.faulttest.load.Clients;
 import io.raceproof.faulttest.load.DecisionClient;
 import io.raceproof.faulttest.load.RaceDriver;
@@ -130,6 +131,11 @@ public final class FaultTestCommand implements Callable<Integer> {
   int depth;
 
   @Option(
+      names = "--dense",
+      description = "Gives every service of --depth a shared key, and each worker only two slots.")
+  boolean dense;
+
+  @Option(
       names = "--decisions",
       description = "Adds anomalies, a client that decides them, and a webhook.")
   boolean withDecisions;
@@ -249,6 +255,9 @@ public final class FaultTestCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--hosts runs no service, so it excludes --depth and --decisions");
     }
+    if (dense && depth == 0) {
+      throw new IllegalArgumentException("--dense needs --depth");
+    }
     if (delaysCommands && !withDecisions) {
       throw new IllegalArgumentException("--delay-commands needs --decisions");
     }
@@ -276,13 +285,14 @@ public final class FaultTestCommand implements Callable<Integer> {
   private History recordLocalCluster(Path directory, List<Violation> scenarioViolations)
       throws IOException {
     Path configurationFile = directory.resolve("raceproof.json");
-    RaceDriver.writeConfiguration(configurationFile, depth, withDecisions);
+    CheckoutWorkload workload = new CheckoutWorkload(depth, dense);
+    RaceDriver.writeConfiguration(configurationFile, workload, withDecisions);
     try (TestCluster cluster =
         new TestCluster(
             directory,
             collectorCount,
             createScenario().getZoneCount(),
-            depth == 0 ? SANDBOX_SLOT_COUNT : CHECKOUT_SANDBOX_SLOT_COUNT,
+            depth == 0 || dense ? SANDBOX_SLOT_COUNT : CHECKOUT_SANDBOX_SLOT_COUNT,
             Stream.concat(nodeOptions.stream(), Stream.of("--config=" + configurationFile))
                 .toList())) {
       cluster.listNodes().forEach(node -> node.setRelease(getInitialRelease()));
@@ -291,7 +301,7 @@ public final class FaultTestCommand implements Callable<Integer> {
       }
       try (Clients clients = Clients.connectTo(cluster.getEndpoints(), seed);
           WebhookReceiver unused = new WebhookReceiver(clients.recorder());
-          RaceDriver races = new RaceDriver(directory, clients, getInitialRelease(), depth)) {
+          RaceDriver races = new RaceDriver(directory, clients, getInitialRelease(), workload)) {
         Random random = new Random(Hashing.combineHashes(seed, seed + 1));
         Scenario scenario = createScenario();
         clients.load().setRate(eventsPerSecond);

@@ -39,12 +39,8 @@ public final class RaceDriver implements AutoCloseable {
   private final CheckoutDriver checkouts;
   private final AtomicInteger keyCount = new AtomicInteger();
 
-  /**
-   * Starts the instances with the agent of {@code release}.
-   *
-   * @param depth the number of services in a checkout, or 0 for no checkouts
-   */
-  public RaceDriver(Path directory, Clients clients, Release release, int depth)
+  /** Starts the instances with the agent of {@code release}. */
+  public RaceDriver(Path directory, Clients clients, Release release, CheckoutWorkload workload)
       throws IOException {
     recorder = clients.recorder();
     redis =
@@ -60,7 +56,8 @@ public final class RaceDriver implements AutoCloseable {
                     new ServiceInstance(ServiceDefinition.ACCOUNTS, index, directory, recorder))
             .toList();
     List<ServiceInstance> checkoutInstances =
-        streamCheckoutServices(depth)
+        workload
+            .streamServices()
             .map(definition -> new ServiceInstance(definition, 0, directory, recorder))
             .toList();
     allInstances = Stream.concat(instances.stream(), checkoutInstances.stream()).toList();
@@ -82,13 +79,13 @@ public final class RaceDriver implements AutoCloseable {
    *
    * @param withWebhook whether it names the {@link WebhookReceiver}
    */
-  public static void writeConfiguration(Path file, int depth, boolean withWebhook)
+  public static void writeConfiguration(Path file, CheckoutWorkload workload, boolean withWebhook)
       throws IOException {
     Map<String, Object> sections = new HashMap<>();
     sections.put("resources", List.of(Map.of("keys", "account:*", "kind", "business")));
     sections.put(
         "services",
-        Stream.concat(Stream.of(ServiceDefinition.ACCOUNTS), streamCheckoutServices(depth))
+        Stream.concat(Stream.of(ServiceDefinition.ACCOUNTS), workload.streamServices())
             .collect(
                 Collectors.toMap(ServiceDefinition::name, ServiceDefinition::buildCatalogEntry)));
     if (withWebhook) {
@@ -170,11 +167,6 @@ public final class RaceDriver implements AutoCloseable {
   public void close() {
     allInstances.forEach(ServiceInstance::killProcess);
     Commands.killProcess(redis);
-  }
-
-  private static Stream<ServiceDefinition> streamCheckoutServices(int depth) {
-    return IntStream.range(0, depth)
-        .mapToObj(index -> ServiceDefinition.defineCheckoutService(index, depth));
   }
 
   /** Returns the instance at {@code preferredIndex} or, if that is down, the next one. */

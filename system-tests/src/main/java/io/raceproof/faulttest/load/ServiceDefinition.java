@@ -1,7 +1,6 @@
 package io.raceproof.faulttest.load;
 
 import com.example.accounts.AccountService;
-import com.example.checkout.CheckoutService;
 import io.raceproof.faulttest.cluster.Commands;
 import io.raceproof.protocol.io.JdkTools;
 import java.io.File;
@@ -31,14 +30,6 @@ public record ServiceDefinition(
   private static final Pattern SERVICE_JAR =
       Pattern.compile(
           "(system-tests|redis\\.clients|commons-pool2|gson|org\\.json|slf4j-api|slf4j-simple)[^/]*$");
-
-  static ServiceDefinition defineCheckoutService(int index, int serviceCount) {
-    return new ServiceDefinition(
-        CHECKOUT_PREFIX + index,
-        CheckoutService.class,
-        CheckoutService.FIRST_PORT + index,
-        List.of(Integer.toString(serviceCount)));
-  }
 
   public String formatInstanceId(int instanceIndex) {
     return name + "-" + instanceIndex;
