@@ -114,7 +114,7 @@ public final class DecisionClient {
       } else {
         acknowledged = sendWithCopies(revisions, request);
       }
-    } catch (IOException | NoSuchElementException failed) {
+    } catch (IOException | NoSuchElementException | IllegalArgumentException failed) {
       acknowledged = false;
     }
     recorder.addDecisionWrite(

@@ -1,7 +1,6 @@
 package io.raceproof.faulttest.load;
 
 import io.raceproof.faulttest.cluster.Endpoints;
-import io.raceproof.protocol.cluster.StaleCommandException;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.server.api.ApiRequests;
@@ -45,7 +44,7 @@ public final class RevisionClient {
     try {
       client.sendRequest(Endpoints.formatApiUrl(host), command);
       return true;
-    } catch (IOException | NoSuchElementException | StaleCommandException failed) {
+    } catch (IOException | NoSuchElementException | IllegalArgumentException failed) {
       return false;
     }
   }
