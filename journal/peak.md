@@ -173,3 +173,12 @@ They sent 5.7 million events/s, of which 1,900 checkouts/s were live. So the col
 A validation took 68 to 309 s on the saturated workers, and from 380 to 530 s the 36 slots ended about 70 jobs. Three proofs were of a near miss, while the occurrence that did the harm waited. Three replays [failed in a sort](bugs/sort-by-a-changing-key.md).
 
 The earlier tables counted each sent packet three times, on two tunnels and the interface beneath them. So the collectors of the third peak sent about 0.7 GB/s to store 0.6, and not 2.1.
+
+## The fourth peak
+
+### Questions, written before the run
+
+1. With all traffic live, do 36 collectors and two-core controllers stay timely for five minutes? The run above had a twelfth of the peak's pairing, classes and candidates, and the collectors have become cheaper since.
+2. Is each planted bug reproduced within five minutes, also after a slow collector, a destroyed one, a killed leader and a lost zone? A real zone's loss also takes a third of the emitters, which must be retired.
+
+Only 2,500 real processes give that traffic.
