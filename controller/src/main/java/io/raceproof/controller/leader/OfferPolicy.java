@@ -69,6 +69,7 @@ final class OfferPolicy {
   private final SuppressionFilter suppressions;
   private final Representatives representatives = new Representatives();
   private final RetrySchedule retries = new RetrySchedule();
+  private final RetrySchedule anomalyRetries = new RetrySchedule();
   private final RetrySchedule sampleRetries = new RetrySchedule();
   private Duration retrySpacing = RETRY_SPACING;
   private Duration sampleSpacing = SAMPLE_SPACING;
@@ -237,12 +238,12 @@ final class OfferPolicy {
                         .count()
                     < MAX_JOBS_PER_SIGNATURE);
     boolean represented = first && representatives.findNovelty(state, witness, now) != Novelty.CODE;
-    Quota quota =
-        represented
-            ? Quota.SAMPLE
-            : recent && priority == Priority.NEW_ANOMALY
-                ? Quota.RECENT_ANOMALY
-                : Quota.OTHER_REPLAY;
+    Quota quota = Quota.OTHER_REPLAY;
+    if (represented) {
+      quota = Quota.SAMPLE;
+    } else if (first && priority == Priority.NEW_ANOMALY) {
+      quota = recent ? Quota.RECENT_ANOMALY : Quota.DEFERRED_ANOMALY;
+    }
     if (admitted && reservations.tryReserve(offer, quota, now)) {
       return ACCEPTED;
     }
@@ -257,9 +258,14 @@ final class OfferPolicy {
       return ACCEPTED;
     }
     OfferDecision decision =
-        quota == Quota.RECENT_ANOMALY
-            ? new OfferDecision(false, DEFERRED_MILLIS)
-            : deferOffer(first || admitted ? DEFERRED_MILLIS : RESAMPLE_MILLIS, now);
+        switch (quota) {
+          case RECENT_ANOMALY -> new OfferDecision(false, DEFERRED_MILLIS);
+          // The shared schedule is minutes long behind a large fleet's harmless classes.
+          case DEFERRED_ANOMALY ->
+              new OfferDecision(
+                  false, anomalyRetries.takeDelayMillis(DEFERRED_MILLIS, retrySpacing, now));
+          default -> deferOffer(first || admitted ? DEFERRED_MILLIS : RESAMPLE_MILLIS, now);
+        };
     return first ? markDeferred(witness, decision, /* retained= */ admitted, now) : decision;
   }
 

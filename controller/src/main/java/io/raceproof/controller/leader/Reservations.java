@@ -32,6 +32,8 @@ final class Reservations {
   enum Quota {
     /** Untested anomalous classes that appeared recently. A backlog cannot use this quota. */
     RECENT_ANOMALY(128),
+    /** Such classes of code without a representative, once they are no longer recent. */
+    DEFERRED_ANOMALY(128),
     OTHER_REPLAY(64),
     /** A second witness of an untested class that is in the queue. */
     SPARE_REPLAY(16),

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.raceproof.controller.state.EpochMicros;
+import io.raceproof.protocol.cluster.CandidateSink;
 import io.raceproof.protocol.cluster.ClusterMap;
 import io.raceproof.protocol.cluster.CollectorHealth;
 import io.raceproof.protocol.cluster.CollectorHeartbeat;
@@ -14,9 +15,12 @@ import io.raceproof.protocol.cluster.HeartbeatReply;
 import io.raceproof.protocol.cluster.Member;
 import io.raceproof.protocol.cluster.NodeRegistry;
 import io.raceproof.protocol.cluster.NodeReport;
+import io.raceproof.protocol.cluster.OfferDecision;
 import io.raceproof.protocol.cluster.Role;
+import io.raceproof.protocol.cluster.WitnessOffer;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.status.NodeStatus;
+import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.Witness;
 import java.io.IOException;
 import java.time.Duration;
@@ -30,6 +34,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -53,6 +58,35 @@ class LeaderLoadTest {
     storeAcceptedCandidates();
     storeAcceptedCandidates();
     assertThat(storeAcceptedCandidates()).isEqualTo(128);
+  }
+
+  @Test
+  void deferredAnomalyDoesNotWaitForTheRetriesOfHarmlessClasses() throws IOException {
+    List<Witness> anomalies = createWitnesses(400, Anomaly.OVERWRITTEN_READ);
+    offerWitnesses(anomalies);
+    leader.advanceSeconds(16);
+    List<OfferDecision> harmless = offerWitnesses(createWitnesses(20_000, Anomaly.NONE));
+
+    List<OfferDecision> repeated = offerWitnesses(anomalies.subList(128, 400));
+
+    assertThat(harmless.get(19_999).retryAfterMillis()).isGreaterThan(9000);
+    assertThat(repeated).filteredOn(OfferDecision::accepted).hasSize(128);
+    assertThat(repeated).allMatch(decision -> decision.retryAfterMillis() <= 1000);
+  }
+
+  private List<Witness> createWitnesses(int count, Anomaly anomaly) {
+    return Stream.generate(
+            () ->
+                Samples.moveWitness(Samples.createWitness(nextSignature++, 1, anomaly), leader.now))
+        .limit(count)
+        .toList();
+  }
+
+  private List<OfferDecision> offerWitnesses(List<Witness> witnesses) throws IOException {
+    return leader
+        .getService(CandidateSink.class)
+        .offerWitnesses(
+            witnesses.stream().map(witness -> new WitnessOffer(witness, true, 1)).toList());
   }
 
   @Test
