@@ -82,8 +82,35 @@ Preempting a wide search was rejected, because it would start again from product
 
 ## The burst of shallow bugs
 
-One run of the 136-bug burst on 32 idle cores made 647 replays in 315 s, with 1,179 process starts for a catalog of six services. Waiting for them was a third of the slot time.
+One run of the 136-bug burst on 32 idle cores made 647 replays in 315 s, with about 1,180 process starts for a catalog of six services. Waiting for them was a third of the slot time.
 
 A worker opened an extra sandbox for each minimization, and closed the warm one when that ended. On four cores, 23 jobs used 11 sandboxes, each with a cold engine and cold services. The extra ones now stay while jobs wait.
 
 A tenth of the slot time went to further signatures of flows that had been reproduced already. An anomaly is no longer new if its endpoints have reproduced one as strong on its key pattern.
+
+## Results
+
+Each row is one run on an idle 32-core virtual machine that also ran the fleet and the collectors, with 16 slots. The changes were not measured one by one.
+The second build has all of them except the choice of the emptiest slot, and also that hour's changes to the collectors.
+
+The backlog is `bin/fleet verify --services 400 --processes 200 --cells 1 --depth 15-40 --rows 0 --checkout-rate 120 --ramp-seconds 30 --seconds 100 --seed 3`, with each audit log filled to 1,000 lines first. The fleet completed a third of those checkouts.
+
+| Build | Checkouts | Replays | Process starts | Slot-seconds per replay | Verdicts/s from 30 to 120 s | Shed | Queue under 100 jobs |
+|---|---|---|---|---|---|---|---|
+| `73bf7f3c` | 2,986 | 2,112 | 524 | 0.92 | 7.5 | 279 | Not at 192 s |
+| With the changes | 3,480 | 2,571 | 194 | 0.50 | 15.2 | 0 | At 148 s |
+
+The burst is `bin/fleet verify --services 400 --bug-copies 4 --twin-copies 5 --seconds 30`. Times run from a bug's first harm to the end of its proof, before the minimization.
+
+| Build | Seed | Reproduced within 120 s | 180 s | 240 s | 300 s | The last | Reports | False | Replays | Process starts |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `73bf7f3c` | 8101 | 65 | 98 | 112 | 121 | Ten not by 315 s | 88 | 0 | 647 | About 1,180 |
+| With the changes | 8101 | 86 | 117 | 135 | 136 | 264 s | 92 | 0 | 1,678 | About 800 |
+
+## What stands in the way
+
+| Obstacle | Measurement |
+|---|---|
+| A warm single-key replay takes 0.6 s of a slot | 7 to 9 runs with a flat profile: gates 21%, snapshots and resets of the store about 25%. 36 slots can end 60 per second, where 150 classes arrived |
+| The leader admits 30 to 45 candidates per second on two cores | In the run on 86 machines, the median store took 0.3 to 1.3 s, and the limits on assemblies halve from 0.5 s |
+| The burst's bugs themselves need 32 cores for about two minutes | Their first proofs took 2,100 slot-seconds, of which starts were 750 and minimization 460. Twins look the same until they are replayed |
