@@ -72,7 +72,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | C15 | At the first try, 2 of 47 blind bugs and 2 of 38 races of public applications were `refuted` | Open | None | The first two are anomalies now, and no unseen set has run since |
 | M1 | An access that a slow request holds back misses its partner in a small heap | Open | None | |
 | M2 | One occurrence by a second caller may never be sampled | Open | None | [misses-7](bugs/misses-7.md) |
-| M3 | At full size, harmless conflicts fill the sandboxes, and classes expire without a replay | Open | `bin/scale` | |
+| M3 | At full size, harmless conflicts fill the sandboxes, and classes expire without a replay | Open | `bin/scale` | [Reduced](harmless-backlog.md) |
 | M4 | A race that changes no value waits for a resample if only one pair of callers does harm | Open | None | |
 | M5 | Frequent races on over 16 suppressed keys hide a race on another key | Open | `RareKeyTest` (`suppressed-keys`) | |
 | M6 | A race across a Redis failover or slot migration is missed | Open | None | |
@@ -127,10 +127,10 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | X15 | On disks of 128 KiB/s, sampled events are declared late and a backlog outlasts the load | Open | None | |
 | X16 | A class archive can crash a sandboxed JVM that is newer than the worker's | Open | None | Not rerun |
 | T1 | With saturated sandboxes, an anomaly waits over ten minutes | Open | `bin/fault-test --depth 40 --seconds 150 --overlap 2 --seed 21 --decisions` | |
-| T2 | A burst of over 100 bugs takes over five minutes | Open | `open/burst` | |
+| T2 | A burst of over 100 bugs takes over five minutes | Open | `open/burst` | [Reduced](bugs/cold-sandboxes-in-a-burst.md) |
 | T3 | On saturated CPUs with faults, reports take over ten minutes | Open | `open/saturated-cpus` | |
 | T4 | Deep reports miss the target of 30 s | Open | `bin/fleet verify --depth 30` | The validation has lengthened them |
-| T5 | A new bug waits while all slots replay other anomalies | Open | None | |
+| T5 | A new bug waits while all slots replay other anomalies | Open | None | [Reduced](bugs/deep-replays-ran-twice.md) |
 | T6 | Two stopped collectors delay reports by two minutes | Open | `ReplacedCollectorTest`, `operator/drained-collectors` | [replaced-collector](bugs/replaced-collector-blocked-replays.md). Fixed unless they fail together, which has no case |
 | T7 | A race between a hot key's busiest sites waits for their harmless classes | Open | `HotKeyBacklogTest` (`key-backlog`) | |
 | T8 | Every map change reads the whole retained log | Open | None | New races no longer wait for it ([new-races-waited-for-the-old-log](bugs/new-races-waited-for-the-old-log.md)). The read remains |
