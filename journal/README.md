@@ -149,6 +149,7 @@ Each entry records one design decision or measurement: the problem, the options 
 - [Earlier runs on many machines](scale-measurements.md)
 - [The peak on live services](peak.md)
 - [The first peak's measurements](first-peak-measurements.md)
+- [The second peak's measurements](second-peak-measurements.md)
 - [Where the time goes](where-time-goes.md)
 - [Checking the promises on real processes](fault-testing.md)
 - [Recorded requests under faults, at 06eb342d](recorded-requests.md)

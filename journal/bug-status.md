@@ -218,9 +218,16 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | W35 | Limits were added to the manual after failing runs | Open | None | Of those, F1 and F3 are fixed |
 | W36 | Two promises were narrowed: for machines that are only cut off, and to named harms | Open | None | |
 | W37 | The guarantees' results and two journal entries are out of date | Open | None | |
-| peak-1 | At full size, the first candidates stall the leader and all detection | Fixed | `LeaderLoadTest`, `SlowLeaderTest`, `HeartbeatTimeoutTest` | [leader-collapse](bugs/leader-collapse.md). Checked on one machine, not at full size |
+| peak-1 | At full size, the first candidates stall the leader and all detection | Fixed | `LeaderLoadTest`, `SlowLeaderTest`, `HeartbeatTimeoutTest` | [leader-collapse](bugs/leader-collapse.md). At full size the leader kept its role, and windows were decided. peak-7 and peak-8 remain |
 | peak-2 | `status` is silent or wrong while no window is decided | Fixed | `LeaderLoadTest` | [status-silent-on-stalled-windows](bugs/status-silent-on-stalled-windows.md) |
 | peak-3 | Collectors are admitted several times at a start | Fixed | `LeaderLoadTest` | [collector-added-repeatedly](bugs/collector-added-repeatedly.md). The cause was read from the code |
+| peak-4 | Emitters try a lost zone's collectors in turn, and are late for a minute | Fixed | `ZoneTest`, `CollectorRotationTest`, `SocketTransportTest` | [emitters-walked](bugs/emitters-walked-through-a-lost-zone.md) |
+| peak-5 | A collector that died long ago blocks replays at the next failure | Fixed | `ReplacedCollectorTest` | [replaced-collector](bugs/replaced-collector-blocked-replays.md) |
+| peak-6 | A replay that starts 32 processes can fail in a sort | Fixed | None | [sort-by-a-changing-key](bugs/sort-by-a-changing-key.md) |
+| peak-7 | A leader with one core admits 10 candidates per second, and bugs wait minutes | Open | `bin/scale` | Anomalies now have their own quota and retries ([anomaly-waited](bugs/anomaly-waited-behind-harmless-retries.md), `LeaderLoadTest`). The rate remains |
+| peak-8 | After a short stall, a saturated leader spends 90 s on TLS handshakes | Open | `bin/scale` | [The fourth peak](peak.md#the-fourth-peak) |
+| peak-9 | A zone's loss and its return make the fleet sample on idle collectors | Open | `bin/scale` | [The fourth peak](peak.md#the-fourth-peak) |
+| peak-10 | On many machines, a real race's proof is not witnessed | Open | `bin/scale` | [Not reproduced on one machine](peak.md#not-explained) |
 | leader-1 | peak-1 on one machine | Fixed | `LeaderLoadTest`, `SlowLeaderTest`, `HeartbeatTimeoutTest` | [leader-collapse](bugs/leader-collapse.md) |
 | leader-2 | No alert while slow replies stop all windows | Fixed | `LeaderLoadTest` | [status-silent-on-stalled-windows](bugs/status-silent-on-stalled-windows.md) |
 | limits-1 | A hot row with 200 callers stops ingestion | Fixed | `HotRowTest`, `limits/hot-row` | [hot-row-callers](bugs/hot-row-callers.md) |

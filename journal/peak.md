@@ -111,7 +111,7 @@ So late emitters alone are not enough. The waiting witnesses are probably needed
 
 ### Answers
 
-[Performance](../docs/performance.md) and [where the time goes](where-time-goes.md) have the figures.
+[Its measurements](second-peak-measurements.md) and [where the time goes](where-time-goes.md) have the figures.
 
 | Run | Core-hours | Answer |
 |---|---|---|
@@ -182,3 +182,25 @@ The earlier tables counted each sent packet three times, on two tunnels and the 
 2. Is each planted bug reproduced within five minutes, also after a slow collector, a destroyed one, a killed leader and a lost zone? A real zone's loss also takes a third of the emitters, which must be retired.
 
 Only 2,500 real processes give that traffic.
+
+### Answers
+
+[Performance](../docs/performance.md#the-peak) and [where the time goes](where-time-goes.md) have the figures. The run took 409 core-hours, and its rehearsal 2.
+
+1. **The collectors do, and the leader does not.** Ingestion and analysis ran at a third of their capacity. The leader's machine lost 35 to 45% of its two cores to the hypervisor, and the tunnel and the compiler took 0.45 more.
+   With half a core for requests it stored 10 candidates per second, while 480 classes appeared. It kept its role, because it took its saturation for its own load.
+2. **No.** [Anomalies waited behind harmless classes](bugs/anomaly-waited-behind-harmless-retries.md), and then for deliveries. The zone's loss itself was survived, with its 833 emitters retired.
+
+The run was ended early, so a slow and a destroyed collector were not tried on live traffic, and the healthy period was four minutes.
+
+### Mistakes
+
+- **A profiler was attached again,** although the second peak had taught not to. It was meant to explain the slow admission. The leader then answered no status for 90 s, and half of its samples were TLS handshakes, with 625 connections open.
+  So the profile shows only the stall. The weakness is real: a pause of a few seconds makes each caller open further connections.
+- The fleet was destroyed 16 s into the third wave's races, which therefore have no audit. Two of its bugs were reported all the same, and are not counted.
+
+### Not explained
+
+Three bugs of this run, and three in the run before, were anomalies because production's record "does not show" one order of the proof. For one double charge, two occurrences gave that, and one was the audited first harm.
+The guess was clock error. With 4 ms added to each process's uncertainty and up to 1.5 ms to its offset, on one machine, 16 of 16 shallow bugs were still reported, and 7 of 7 deep proofs were witnessed.
+That test had almost no background traffic, so the busy shared keys of real checkouts are the next suspect. No bundle was exported.

@@ -2,9 +2,48 @@
 
 The main job is to turn a bug's first harm into a report. [`bin/scale timeline`](../docs/fleet.md#where-the-time-goes) prints the figures.
 
-## At full size
+## The fourth peak
 
-Ten bugs and their twins began to race at once, inside checkouts of 15 to 40 of 400 services, with 32 sandbox cores. [Performance](../docs/performance.md) describes both runs.
+[This run](../docs/performance.md#the-peak) is the first with healthy collectors. The third peak, on `16e159c7`, is beside it: [its leader collapsed](leader-overload.md), and a model tester measured it. Ten bugs and their twins began to race at once in each.
+The shares are of the 85 s around the first harms. Later stages of the fourth include the leader's stall from 225 to 314 s, and two changes of the leader.
+
+| Measure | Third: 42 collectors, 26,000 checkouts/s | Fourth: 36 collectors, 27,000 checkouts/s |
+|---|---|---|
+| **First harm to report** | None of 10 within 160 s | 5 of 10, after 129 to 378 s |
+| **The hardware's limit,** counted [below](#the-limit) | 3 s | 3 s. The fastest is 43 times that |
+| *Seconds from first harm until half; 90%; the last of the bugs* | | |
+| Witness found | | 3.0; 7.5; never |
+| Its windows complete, and offered | Never | 4.6; 37; never |
+| Accepted by the controller | | 16; 368; never |
+| Candidate assembled and queued | | 65; 368; never |
+| Leased | | 65; 368; never |
+| Harmful schedule found | | 193; 372; never |
+| Reported | | 378; never |
+| *Half; 90%; the last of the collectors* | | |
+| Median batch, created to acknowledged | 112; 121; 160 ms | 117; 124; 135 ms |
+| Median window, end to decided | None was decided | 3.7; 4.2; 4.3 s |
+| Analysis thread, share of a core | 58; 71; 80% | 24; 30; 35% |
+| *Median; slowest 1%* | | |
+| Checkout, with its audit | 208; 1,536 ms | 192; 1,408 ms |
+| Batch, created to acknowledged | 114; 907 ms | 118; 330 ms |
+| *Computing; sending and other kernel work; disk wait; stolen; idle, in % of the cores* | | |
+| Collectors | 32; 16; 0.4; 4; 48 of 168 cores | 16; 17; 0.3; 6; 61 of 144 |
+| Controllers | 44; 19; 0.3; 5; 32 | 16; 14; 0.4; 13; 57. The leader had 5% idle |
+| Sandbox workers | 2; 3; 0; 1; 94 | 17; 8; 0; 3; 72 |
+| Fleet hosts | 39; 27; 0; 6; 28 | 41; 27; 0; 7; 26 |
+| **Waiting for what** | Every window and job waited for the leader | Offers waited for the leader's quota, and candidates for deliveries |
+| **Why the last were last** | All waited for others | Two hot rows waited 189 and 365 s for their acceptance, and then took 5 s |
+
+| What stands in the way | Measurement |
+|---|---|
+| One leader decides every offer, and stores and leases every job | 480 offers, 10 candidates and 10 verdicts per second saturated half a core. A leader with two whole cores reached about 20 verdicts per second |
+| Harmless classes | 98% of the classes had no replay within the 85 s |
+| The wait for deliveries and other evidence | Four of nine accepted bugs waited 22 to 63 s to be queued |
+| [A deep proof](whole-run-validation.md) | 80 s or more from lease to report, with the leader's stall |
+
+## The second peak
+
+Ten bugs and their twins began to race at once, inside checkouts of 15 to 40 of 400 services, with 32 sandbox cores. [Its measurements](second-peak-measurements.md) describe both runs.
 
 **The full-size column is not that of a healthy cluster.** Its collectors fell behind just as the races began, after a profiler had been attached to three of them. So the second column shows the healthy path,
 on a quarter of the load and with analysis in slices. Each column is one run. With nine or ten bugs, the 90% and the last are nearly the same bug.
