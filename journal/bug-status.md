@@ -469,7 +469,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | frameworks-8 | A short lease by the database's clock is `fixed` | Fixed | `OutsideWorkIT`, `finds/frameworks/database-lease` | [database-clock-stands-still](bugs/database-clock-stands-still.md) |
 | frameworks-9 | An idempotency key with the database's minute or the second of `nanoTime` is `fixed` | Fixed | `OutsideWorkIT`, `RerunIT`, `finds/frameworks/database-time-key`, `finds/frameworks/nano-time-key` | [database-clock-stands-still](bugs/database-clock-stands-still.md) |
 | frameworks-10 | A lock file in each instance's own directory is `fixed` | Fixed | `RerunIT`, `finds/frameworks/file-lock` | [lock-file-guards-a-rerun](bugs/lock-file-guards-a-rerun.md) |
-| frameworks-11 | A double charge whose class looks harmless is only an anomaly after four minutes in the queue | Fixed | `RecheckTest` | [refund-search-comes-too-late](bugs/refund-search-comes-too-late.md) |
+| frameworks-11 | A double charge whose class looks harmless is only an anomaly after four minutes in the queue | Fixed | `RecheckTest`, `finds/frameworks/late-worker` | [refund-search-comes-too-late](bugs/refund-search-comes-too-late.md) |
 | frameworks-12 | A double charge in a parallel stream is `inconclusive` | Fixed | `RunLogTest`, `finds/frameworks/parallel-stream` | [parallel-calls-of-one-site](bugs/parallel-calls-of-one-site.md) |
 | frameworks-13 | A secret in a key of Spring's Redis cache stays in clear | Fixed | `KeyNamesTest`, `finds/frameworks/cache-key` | [cache-key-with-two-colons](bugs/cache-key-with-two-colons.md) |
 | frameworks-14 | The row in PostgreSQL's error stays in clear in a response | Fixed | `FailClosedTest` | [failing-row-in-a-response](bugs/failing-row-in-a-response.md) |

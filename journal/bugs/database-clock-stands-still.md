@@ -16,5 +16,6 @@
 - **Fix:** `StoreSet` holds one `ClockSetting`, which the three experiments set and a reset clears. MySQL gets it by `SET timestamp`, and Redis in its reply to `TIME`. For PostgreSQL, a sandbox's agent replaces each clock function in a statement with an expression that prefers the session's `raceproof.now`. MongoDB's `$$NOW` cannot be moved, so a run that reads it under a setting has a doubt. The minute's offsets also reach `nanoTime`.
 - **Wrong guess:** The first version still accepted the key with the database's minute. `ClockBoundary` compared the shifted run with an unshifted one, and the real minute was by then the one that the offsets chose. That run now has the recorded time. A lock whose name the server computes from its clock was in no access either, so the comparison includes the keys that the stores hold after each step.
 - **Tests:** `OutsideWorkIT`, `RerunIT`, `PostgresClockTest`, `RedisStoreTest`, `SeedingTest`, and the cases `expiring-row`, `swept-row`, `database-lease`, `database-time-key` and `nano-time-key`. `swept-row` is `benign`. `expiring-row` is an anomaly.
+  Only the two cases cover a probe's delay from end to end.
 - **Cost:** One more round trip in a sandbox for each PostgreSQL statement that reads the clock. A fix that reads `$$NOW` is never `fixed`.
 - **Left open:** PostgreSQL's views, routines, triggers and defaults keep the real clock (`open/frameworks/routine-lease`).
