@@ -9,4 +9,4 @@
 - **Cost:** Two more runs in each harmless rerun, and a second search if they differ. An imported entry has another `POD_NAME`.
 - **Tests:** `RerunIT` with `lock-of-second`, `ServiceSettingsTest`, `InstanceIdentityTest`, `CatalogFilesTest`.
 - **Longer periods:** A key that holds the hour or the day still passed. The rerun now also tries the start of the recorded hour and of its UTC day. It moves the clocks back, so that no recorded deadline has passed.
-  That costs three more runs, and up to two more searches if a call or key depends on the clock. The day of another time zone, and a month, remain.
+  That costs three more runs, and one more search if a call or key may depend on the clock. The hour is searched only if the requests do not do their work across midnight. The day of another time zone, and a month, remain.

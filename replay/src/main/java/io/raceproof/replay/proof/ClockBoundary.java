@@ -37,11 +37,11 @@ import java.util.stream.Stream;
 record ClockBoundary(Testbed testbed, StoreSet stores) {
   private static final Duration MARGIN = Duration.ofMillis(50);
 
-  /** Shortest first, because recorded credentials and deadlines may not hold at a distant time. */
+  /** In the order of their searches. Recorded credentials may not hold at a distant time. */
   private enum Period {
     MINUTE("a minute", ChronoUnit.MINUTES),
-    HOUR("an hour", ChronoUnit.HOURS),
-    DAY("a day", ChronoUnit.DAYS);
+    DAY("a day", ChronoUnit.DAYS),
+    HOUR("an hour", ChronoUnit.HOURS);
 
     private final String description;
     private final ChronoUnit unit;
@@ -82,6 +82,10 @@ record ClockBoundary(Testbed testbed, StoreSet stores) {
           Verdict verdict = rerun.get();
           if (!verdict.showsNoHarm()) {
             return Optional.of(createDoubt(period, verdict));
+          }
+          if (period == Period.DAY && verdict.dismissesWitness()) {
+            // The requests did their work across midnight, where an hour begins too.
+            break;
           }
         }
       } finally {
