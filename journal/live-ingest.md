@@ -92,6 +92,42 @@ With the unit costs of [the earlier rounds](collector-performance.md#second-roun
 
 Candidates come on top, and follow the sandboxes instead of the events. One has nine traces, so about 30 ms go to decompression alone unless they are cached.
 
+## Result
+
+The command is in [the manual](../docs/collector.md#cost): seven collectors, 950,000 events/s, TLS, and 20 verdicts per second. The commit that added the generator, `b578d882`, alternated with `05dc5919` on an otherwise idle 32-core AMD EPYC virtual machine.
+The latter also has that day's changes to the replay queue. Every run analyzed all 114,054,194 events and found all 20 planted conflicts.
+
+| From 100 to 120 s | Before | After |
+|---|---|---|
+| Thousand events per CPU-second | 109, 90, 102 | 257, 264, 244 |
+| Cores | 8.7, 10.6, 9.3 | 3.7, 3.6, 3.9 |
+| Busiest analysis thread | 45, 55, 42% | 17, 16, 17% |
+| Median cores: analysis | 2.83 | 1.09 |
+| Lookups | 2.05 | 0.49 |
+| Examples | 1.62 | Under 0.02 |
+| Sockets, replication and the shuffle | 1.38 | 1.06 |
+| Assembling and encoding candidates | 0.77 | 0.53 |
+| Compilation | 0.28 | 0.26 |
+| Repair of examples | 0.04 | 0.08 |
+| CPU seconds of the whole run, with the generator, the controller and the cold start | 2,185, 2,176, 2,065 | 1,494, 1,557, 1,532 |
+
+The collectors take 40% of their former CPU, and one analysis thread is enough. The old build was still capturing examples in this interval, as it was at the peak. Once it had finished, the ratio would be smaller.
+The whole run fell only to 70%. Whether the repair's rise is just a staggered round inside the interval was not checked.
+
+## What stands in the way
+
+**Twice Kafka is far off.** Kafka stored these batches at 401,000 events per CPU-second, with two brokers, no TLS and 136,000 events/s each. That is one run on four cores of a saturated machine, where two others timed out, so an idle one should give more.
+The collectors are at 0.64 times that, and at 3.9 µs per event against a roofline of 0.53.
+
+| Part | µs per event | What is known |
+|---|---|---|
+| Analysis | 1.15 | 2.9 µs per access, against 0.25. The last profile was flat: sessions' labels took a fifth, and linking, scans and the fixed budget for unexplained values a sixth each |
+| The collector's thread | 1.1 | Flat too: wake-ups, TLS, and the replies of lookups |
+| Lookups and candidates | 1.07 | They follow the 20 verdicts per second, so six times the events would dilute them |
+| Compilation | 0.27 | Still after 100 s |
+
+Even without candidates and compilation, the rest equals Kafka's whole cost. Not tried: a session's order computed once per trace, and a second connection for lookups, off the collector's thread.
+
 ## Checks
 
 A rolling upgrade of four collectors from `16e159c7` under this traffic analyzed all 840,899 acknowledged events, and found all 110 planted conflicts.
