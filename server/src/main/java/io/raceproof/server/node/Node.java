@@ -95,6 +95,11 @@ public final class Node implements AutoCloseable {
     }
   }
 
+  /** Returns the running component of that type, such as the {@link Controller}. */
+  public synchronized <T> Optional<T> findComponent(Class<T> type) {
+    return components.stream().filter(type::isInstance).map(type::cast).findFirst();
+  }
+
   private synchronized void startComponents() throws IOException {
     Member member = options.member();
     NodeOptions.Network network = options.network();

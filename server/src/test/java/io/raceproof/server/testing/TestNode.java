@@ -1,6 +1,7 @@
 package io.raceproof.server.testing;
 
 import io.raceproof.collector.CollectorSettings;
+import io.raceproof.controller.Controller;
 import io.raceproof.controller.raft.Voter;
 import io.raceproof.protocol.cluster.Member;
 import io.raceproof.protocol.cluster.Role;
@@ -51,6 +52,10 @@ public final class TestNode implements AutoCloseable {
             new ConfigurationSource(
                 configurationFile, new LocalCatalog(directory.resolve("catalog"))));
     seeder = new FindingSeeder(credentials, url);
+  }
+
+  public Controller getController() {
+    return node.findComponent(Controller.class).orElseThrow();
   }
 
   public HttpRequest.Builder createRequest(String path) {
