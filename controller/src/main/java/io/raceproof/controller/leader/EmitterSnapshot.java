@@ -25,6 +25,9 @@ record EmitterSnapshot(
   /** A process that exits refuses probes before its last seal has reached the controller. */
   private static final Duration LAST_SEAL_DELAY = Duration.ofSeconds(3);
 
+  /** Until then, a buffered event may be in a stored batch that the analysis has not reached. */
+  private static final Duration LAST_RECEIPT_DELAY = Duration.ofMinutes(1);
+
   /** The caller holds the state's lock. */
   static EmitterSnapshot of(ControllerState state, CoverageTracker coverage, RosterEntry entry) {
     long emitterId = entry.getEmitterId();
@@ -71,6 +74,15 @@ record EmitterSnapshot(
         retirement == null ? null : retirement.cause(),
         retirement != null && retirement.cause() != Retirement.Cause.SHUTDOWN,
         mayAccessAnyPattern,
-        savedEvents);
+        hasLostBuffer(now) ? savedEvents.dropBuffered() : savedEvents);
+  }
+
+  /** An orchestrator or operator may have retired an emitter that is only cut off. */
+  private boolean hasLostBuffer(Instant now) {
+    Retirement retirement = entry.retirement();
+    return retirement != null
+        && (retirement.cause() == Retirement.Cause.PROBE_REFUSED
+            || retirement.cause() == Retirement.Cause.SUCCESSOR)
+        && retirement.atMicros() < EpochMicros.of(now.minus(LAST_RECEIPT_DELAY));
   }
 }

@@ -135,7 +135,7 @@ final class StatusService implements StatusSource, NodeDirectory {
     EventCounts events =
         emitters.stream()
             .map(EmitterStatus::events)
-            .reduce(snapshot.purgedEvents(), EventCounts::plus);
+            .reduce(snapshot.purgedEvents().dropBuffered(), EventCounts::plus);
     List<CollectorStatus.HotKey> hotKeys =
         snapshot.collectors().stream()
             .flatMap(collector -> collector.hotKeys().stream())

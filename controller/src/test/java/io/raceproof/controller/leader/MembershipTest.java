@@ -219,6 +219,26 @@ class MembershipTest {
   }
 
   @Test
+  void bufferOfAReplacedEmitterCountsAsDropped() throws IOException {
+    registerEmitter(1, "pod-a", 60);
+    sendStatus(FIRST, List.of(), createProgress(1, 5, 100));
+    leader.advanceSeconds(1);
+    registerEmitter(2, "pod-a", 0);
+    EventCounts before = leader.getStatus().events();
+    assertThat(before.buffered()).isEqualTo(1);
+
+    for (int second = 0; second < 62; second++) {
+      leader.advanceSeconds(1);
+      sendStatus(FIRST, List.of());
+      sendStatus(SECOND, List.of());
+    }
+
+    assertThat(leader.getStatus().events())
+        .extracting(EventCounts::emitted, EventCounts::buffered, EventCounts::dropped)
+        .containsExactly(before.emitted(), 0L, before.dropped() + 1);
+  }
+
+  @Test
   void delayedCopyOfADrainDoesNotFollowALaterUndrain() throws IOException {
     NodeRegistry nodes = leader.getService(NodeRegistry.class);
     long revision = readRevision();
@@ -450,7 +470,7 @@ class MembershipTest {
 
     assertThat(leader.getStatus().emitters()).isEmpty();
     assertThat(leader.getStatus().events())
-        .isEqualTo(new EventCounts(206, 1, 200, 10, 190, 4, 2, 3));
+        .isEqualTo(new EventCounts(206, 0, 200, 10, 190, 4, 2, 4));
   }
 
   @Test

@@ -33,6 +33,12 @@ public record EventCounts(
         ledger.dropped());
   }
 
+  /** Returns the counts of emitters that have ended, and so have lost their buffers. */
+  public EventCounts dropBuffered() {
+    return new EventCounts(
+        emitted, 0, acknowledged, pending, analyzed, refused, sampledOut, dropped + buffered);
+  }
+
   public EventCounts plus(EventCounts other) {
     return new EventCounts(
         emitted + other.emitted,
