@@ -263,7 +263,7 @@ final class EmitterTimeline {
             gap.startMicros(),
             gap.endMicros(),
             Scope.PATTERNS,
-            Set.copyOf(patternIds),
+            addServiceId(patternIds),
             true);
   }
 
@@ -291,7 +291,7 @@ final class EmitterTimeline {
               seal.throughMicros(),
               endMicros,
               Scope.PATTERNS,
-              Set.copyOf(affectedPatternIds),
+              addServiceId(affectedPatternIds),
               false));
     }
     for (Seal.InFlightAccess access : seal.inFlight()) {
@@ -353,6 +353,15 @@ final class EmitterTimeline {
         new Seal(previousSeal.throughMicros(), overdue, previousSeal.last()),
         endMicros,
         affectedPatternIds);
+  }
+
+  /** Returns a copy of {@code ids} with {@link ServicePatterns#hashService}, unless it is empty. */
+  private Set<Long> addServiceId(Set<Long> ids) {
+    Set<Long> result = new HashSet<>(ids);
+    if (rosterEntry != null && !ids.isEmpty()) {
+      result.add(ServicePatterns.hashService(rosterEntry.registration().origin().service()));
+    }
+    return Set.copyOf(result);
   }
 
   private void addPatterns(Set<Long> ids) {

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a witness's windows are complete and whether a trace is whole. */
@@ -126,10 +127,16 @@ public final class TraceCompleteness {
     return null;
   }
 
+  /** Returns the ids of the accessed patterns, and of the services that accessed them. */
   private static Set<Long> listPatternIds(List<Event> events) {
     return events.stream()
-        .flatMap(event -> event.accesses().stream())
-        .map(access -> KeyPattern.hashPattern(access.resource().key()))
+        .filter(event -> !event.accesses().isEmpty())
+        .flatMap(
+            event ->
+                Stream.concat(
+                    Stream.of(ServicePatterns.hashService(event.origin().service())),
+                    event.accesses().stream()
+                        .map(access -> KeyPattern.hashPattern(access.resource().key()))))
         .collect(Collectors.toSet());
   }
 

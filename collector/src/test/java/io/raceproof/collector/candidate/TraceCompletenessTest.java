@@ -7,12 +7,18 @@ import io.raceproof.analysis.window.SealAggregator;
 import io.raceproof.analysis.window.WindowView;
 import io.raceproof.collector.simulation.TraceBuilder;
 import io.raceproof.protocol.clock.Label;
+import io.raceproof.protocol.cluster.EmitterRegistration;
+import io.raceproof.protocol.cluster.RosterEntry;
+import io.raceproof.protocol.cluster.ServicePatterns;
+import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.event.Trace;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,6 +69,37 @@ class TraceCompletenessTest {
             .map(path -> new TraceBuilder.Step(CALLER, Label.of(path), eventMicros, eventMicros))
             .map(step -> builder.createMessage(EventKind.COMMAND, step))
             .toList();
+
+    assertThat(TraceCompleteness.judgeWindows(new Trace(1, events), view).state())
+        .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"stock, INCOMPLETE", "checkout, COMPLETE", "other, COMPLETE"})
+  void silentInstanceAffectsANewPatternOfItsServiceBeforeTheRosterHasIt(
+      String silentService, Completeness.State expected) {
+    long eventMicros = 10_000_000;
+    long nowMicros = 10 * eventMicros;
+    SealAggregator seals = new SealAggregator(0);
+    Origin silent = new Origin(3, silentService, "silent", "");
+    seals.setRoster(
+        List.of(new RosterEntry(new EmitterRegistration(silent, 0, ""), null)),
+        List.of(new ServicePatterns(silentService, Set.of(KeyPattern.hashPattern("old:1")))));
+    seals.confirmRoster(nowMicros);
+    WindowView view = new WindowView(seals.snapshotCoverage(0, nowMicros).get(), nowMicros);
+    TraceBuilder builder = new TraceBuilder(1, eventMicros, "POST /orders");
+    List<Event> events =
+        List.of(
+            builder.createMessage(
+                EventKind.CALL,
+                new TraceBuilder.Step(CALLER, Label.of(1), eventMicros, eventMicros)),
+            builder.createMessage(
+                EventKind.ENTRY,
+                new TraceBuilder.Step(CALLEE, Label.of(1, 0), eventMicros, eventMicros)),
+            builder.createCommand(
+                new TraceBuilder.Step(CALLEE, Label.of(1, 1), eventMicros, eventMicros),
+                "new:1",
+                AccessType.WRITE));
 
     assertThat(TraceCompleteness.judgeWindows(new Trace(1, events), view).state())
         .isEqualTo(expected);

@@ -1,5 +1,6 @@
 package io.raceproof.protocol.cluster;
 
+import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.event.DestinationIds;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -24,6 +25,15 @@ public record ServicePatterns(String service, Set<Long> patternIds) {
   public static boolean mayAccessAny(Set<Long> patternIds) {
     return patternIds.size() >= MAX_PATTERN_COUNT
         || patternIds.stream().allMatch(DestinationIds::isDestination);
+  }
+
+  /**
+   * Returns the id that stands for all patterns of {@code service} in a defect. A pattern that one
+   * instance has just accessed for the first time reaches the others' owners only through the
+   * roster.
+   */
+  public static long hashService(String service) {
+    return Hashing.mixBits(Hashing.hashText(service));
   }
 
   public ServicePatterns selectDestinations() {
