@@ -158,7 +158,8 @@ public final class FailoverCommand implements Callable<Integer> {
 
   private ZonedCluster.Layout createLayout(Path directory) throws IOException {
     List<String> options =
-        new ArrayList<>(List.of("-XX:MaxRAMPercentage=" + 60.0 / collectorCount));
+        new ArrayList<>(
+            List.of("-XX:MaxRAMPercentage=" + 60.0 / collectorCount, "-XX:-UsePerfData"));
     options.addAll(jvmOptions);
     return new ZonedCluster.Layout(
         new Release(productRoot.toAbsolutePath()),

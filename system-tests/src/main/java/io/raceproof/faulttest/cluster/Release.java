@@ -21,6 +21,8 @@ public record Release(Path root) {
   }
 
   public String findAgentJar() throws IOException {
-    return Commands.runProgram(getScript(), "agent-path");
+    // The JVM may warn first, as when another PID namespace uses the same file in /tmp.
+    String output = Commands.runProgram(getScript(), "agent-path");
+    return output.substring(output.lastIndexOf('\n') + 1);
   }
 }
