@@ -123,7 +123,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | X11 | Analysis waits for a failed link if no third collector reaches both ends | Open | None | |
 | X12 | A rolling upgrade from 0.1.0 stalls | Open | `open/first-release` | |
 | X13 | At 5 million events/s, `status` timed out after the leader's loss, and a healthy collector was ejected | Open | None | Its likely causes are removed ([status-silent-on-stalled-windows](bugs/status-silent-on-stalled-windows.md)). Not rerun at that rate |
-| X14 | A collector with a starved CPU passes probation and is ejected again | Open | None | |
+| X14 | A collector with a starved CPU passes probation and is ejected again | Fixed | `AnalysisCostTest` | [starved-collector-stayed](bugs/starved-collector-stayed.md) |
 | X15 | On disks of 128 KiB/s, sampled events are declared late and a backlog outlasts the load | Open | None | |
 | X16 | A class archive can crash a sandboxed JVM that is newer than the worker's | Open | None | Not rerun |
 | T1 | With saturated sandboxes, an anomaly waits over ten minutes | Open | `bin/fault-test --depth 40 --seconds 150 --overlap 2 --seed 21 --decisions` | |
@@ -356,13 +356,13 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | core-1 | Correct code is reported if its repairing consumer is over 5 s behind | Fixed | `WaitingAssemblyTest`, `ConsumerDeclarationTest`, `finds/history/lagging-repair-consumer` | [lagging-consumer](bugs/lagging-consumer.md) |
 | core-2 | A double charge is only an anomaly if its consumer is over 5 s behind | Fixed | `WaitingAssemblyTest`, `ConsumerDeclarationTest`, `finds/history/lagging-charge-consumer` | [lagging-consumer](bugs/lagging-consumer.md) |
 | core-3 | A double charge in a slow background task is `inconclusive` | Fixed | `UnfinishedWorkTest`, `WaitingAssemblyTest`, `finds/history/slow-background-charge` | [background-work-counted-as-finished](bugs/background-work-counted-as-finished.md) |
-| core-4 | Real races are `refuted` after an instance's host was suspended | Open | `open/history/suspended-instance` | [suspended-host](bugs/suspended-host.md) |
+| core-4 | Real races are `refuted` after an instance's host was suspended | Fixed | `EmitterSessionTest`, `finds/history/suspended-instance` | [suspended-host](bugs/suspended-host.md) |
 | core-5 | A leader whose clock is ahead never withdraws a refunded duplicate | Fixed | `WitnessLookupTest`, `RecheckTest`, `finds/history/leader-clock-ahead` | [expired-refund](bugs/expired-refund.md) |
-| core-6 | An instance that starts with a wrong clock makes others' races `incomplete` | Open | `open/history/skewed-instance-start` | [clock-correction-gap](bugs/clock-correction-gap.md) |
-| core-7 | An instance that starts slowly makes its service's earlier windows late | Open | `open/history/slow-instance-start` | [slow-start-spoils-windows](bugs/slow-start-spoils-windows.md) |
+| core-6 | An instance that starts with a wrong clock makes others' races `incomplete` | Fixed | `EmitterSessionTest`, `finds/history/skewed-instance-start` | [clock-correction-gap](bugs/clock-correction-gap.md) |
+| core-7 | An instance that starts slowly makes its service's earlier windows late | Fixed | `EmitterSessionTest`, `finds/history/slow-instance-start` | [slow-start-spoils-windows](bugs/slow-start-spoils-windows.md) |
 | core-8 | A race has no finding if its requests write a random id and respond after 60 s | Open | `open/history/slow-request-with-random-id` | [held-command-dropped](bugs/held-command-dropped.md) |
-| core-9 | An instance that dies while it catches up pins every log, and its events stay `buffered` | Open | `open/history/kill-during-catch-up` | [death-during-catch-up](bugs/death-during-catch-up.md). The pin's cause is fixed as review-2, but the case has not been rerun |
-| core-10 | On slow links, one collector's restart stops ingestion | Open | `open/history/restart-on-slow-links` | [copies-fill-slow-links](bugs/copies-fill-slow-links.md) |
+| core-9 | An instance that dies while it catches up pins every log, and its events stay `buffered` | Fixed | `MembershipTest`, `finds/history/kill-during-catch-up` | [death-during-catch-up](bugs/death-during-catch-up.md) |
+| core-10 | On slow links, one collector's restart stops ingestion | Fixed | `SecondCopyTest`, `finds/history/restart-on-slow-links` | [copies-fill-slow-links](bugs/copies-fill-slow-links.md) |
 | messaging-1 | A correct Spring Kafka listener that is retried from memory is reported | Open | None; `finds/messaging/spring-batch-retry`, `finds/messaging/spring-retained-retry` pass | No longer a report by default (`WitnessGateTest`, `KafkaRecordingTest`, [ignored-redelivery](bugs/ignored-redelivery.md)). It still gets an anomaly, a likely one for a batch listener |
 | messaging-2 | A correct consumer that reconnects without a commit is reported | Open | None; `finds/messaging/reopened-consumer`, `finds/messaging/rewind-to-commit` pass | No longer a report (`WitnessGateTest`, `KafkaRecordingTest`, [ignored-redelivery](bugs/ignored-redelivery.md)). It still gets an unwitnessed anomaly |
 | messaging-3 | A Kafka consumer's lag gives a false report, or hides a double charge | Fixed | `WaitingAssemblyTest`, `KafkaRecordingTest`, `finds/messaging/lagging-repair`, `finds/messaging/lagging-charge` | [lagging-consumer](bugs/lagging-consumer.md) |
@@ -382,7 +382,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | operations-5 | A backup from before a controller's replacement does not start | Open | `open/operator/restore-after-replacement`, `open/operator/restore-after-one-replacement` | [restore-with-replaced-voters](bugs/restore-with-replaced-voters.md). It starts after `nodes recover` (`RestoreTest`) |
 | operations-6 | One slow layer download stops a worker's replays | Fixed | `RegistryRepositoryTest`, `finds/operator/slow-layer` | [slow-layer-blocks-slots](bugs/slow-layer-blocks-slots.md) |
 | operations-7 | An accepted report of `3e4ec1ee` is `confirmed` and posted again | Fixed | `Format4UpgradeTest`, `finds/operator/upgrade-then-decision` | [decision-on-an-old-report](bugs/decision-on-an-old-report.md) |
-| operations-8 | With a draining collector, one crash stops all ingestion | Open | `open/operator/crash-beside-drained`, `open/operator/drain-without-peer` | [crash-beside-a-drain](bugs/crash-beside-a-drain.md) |
+| operations-8 | With a draining collector, one crash stops all ingestion | Fixed | `SecondCopyTest`, `finds/operator/crash-beside-drained`, `finds/operator/drain-without-peer` | [crash-beside-a-drain](bugs/crash-beside-a-drain.md) |
 | operations-9 | A restore brings back ended emitters, which block reports | Open | `open/operator/restore-after-deploy` | [restore-revives-emitters](bugs/restore-revives-emitters.md) |
 | operations-10 | A delayed `drain` undoes a later `undrain` | Fixed | `MembershipTest`, `finds/operator/repeated-drain` | [repeated-command](bugs/repeated-command.md) |
 | operations-11 | One invalid `include` file keeps any node from restarting | Fixed | `ConfigurationParserTest`, `finds/operator/restart-with-invalid-include` | [invalid-include-blocks-restarts](bugs/invalid-include-blocks-restarts.md) |
