@@ -30,6 +30,7 @@ final class CopySender {
   private static final long SUSPICION_MICROS = 3_000_000;
 
   private static final int MIN_BYPASS_FACTOR = 3;
+  private static final double RECENT_MICROS = 700_000;
 
   private static final class Copy {
     final PeerMessage.CopyRequest request;
@@ -60,6 +61,10 @@ final class CopySender {
   private boolean overloaded;
   private long rotation;
   private long nextCopyId;
+  private long rotatedMicros;
+
+  /** The confirmed bytes, each decayed exponentially with its age over {@link #RECENT_MICROS}. */
+  private double recentBytes;
 
   CopySender(Peers peers, Scheduler scheduler, Standbys standbys) {
     this.standbys = standbys;
@@ -98,6 +103,7 @@ final class CopySender {
       Copy copy = copies.get(copyId);
       if (copy != null && reply.stored()) {
         copies.remove(copyId);
+        recentBytes += copy.request.batch().length();
         addPendingBytes(copy, -1);
 
         copy.onStored.accept(sender);
@@ -117,6 +123,8 @@ final class CopySender {
    */
   void rotateTarget(long localDelayMicros) {
     long now = scheduler.getMonotonicMicros();
+    recentBytes *= Math.exp((rotatedMicros - now) / RECENT_MICROS);
+    rotatedMicros = now;
     suspectedUntilMicros.values().removeIf(until -> until <= now);
     progressingUntilMicros.values().removeIf(until -> until <= now);
     overloaded = peers.isClusterOverloaded();
@@ -163,6 +171,11 @@ final class CopySender {
 
   boolean hasTarget() {
     return target != null;
+  }
+
+  /** Returns about what the peers have stored in the last 0.7 s. */
+  long getRecentBytes() {
+    return (long) recentBytes;
   }
 
   /** Returns the round trip to the peer that gets the next copy, or 0. */

@@ -271,7 +271,10 @@ public final class Replicator {
                 .streamProgress()
                 .anyMatch(progress -> progress.replayedMicros() != Long.MAX_VALUE);
     if (unrepaired.isEmpty() || sender.getTargetDelayMicros() > MAX_REPAIR_DELAY_MICROS) {
-      repairWindowBytes = Math.max(MIN_REPAIR_WINDOW_BYTES, repairWindowBytes / 2);
+      // Saturated CPUs lengthen the round trip too, but the link has just carried this much.
+      long floorBytes =
+          Math.min(MAX_REPAIR_WINDOW_BYTES, MIN_REPAIR_WINDOW_BYTES + sender.getRecentBytes());
+      repairWindowBytes = Math.max(floorBytes, repairWindowBytes / 2);
     }
     long limitBytes =
         Math.min(
