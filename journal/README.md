@@ -59,6 +59,7 @@ Each entry records one design decision or measurement: the problem, the options 
 - [A hot row with many callers](hot-row.md)
 - [Collector cost on live traffic](live-ingest.md)
 - [A backlog of the analysis](analysis-backlog.md)
+- [Recovery at an unchanged load](recovery.md)
 - [Knowing that a message has a consumer](known-consumers.md)
 
 ## Controller

@@ -113,7 +113,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | X1 | The peak is not sustained once collectors are slow | Open | `bin/scale` | X3 is fixed, but no full-size run has confirmed the effect |
 | X2 | At 26,300 checkouts/s, one collector's loss collapsed ingestion | Open | `bin/scale` | Not rerun at that load |
 | X3 | One collector's slow analysis withholds the credits of all | Fixed | `AnalysisCostTest`, `AnalysisLagTest` | [slow-analysis-withheld-credits](bugs/slow-analysis-withheld-credits.md) |
-| X4 | After a zone's loss, the replay of the log takes minutes | Open | `bin/scale` | New races no longer wait, in the simulation ([new-races-waited-for-the-old-log](bugs/new-races-waited-for-the-old-log.md)). Earlier ones do |
+| X4 | After a zone's loss, the replay of the log takes minutes | Open | `bin/scale` | New races no longer wait, [on one machine](recovery.md) ([new-races-waited-for-the-old-log](bugs/new-races-waited-for-the-old-log.md)). Earlier ones do |
 | X5 | Deferred classes have no bound while windows are incomplete | Fixed | `WitnessBudgetTest`, `RetentionTest`, `BacklogTest` | [unbounded-log-pins](bugs/unbounded-log-pins.md) |
 | X6 | Each collector analyzes on one thread | Open | None | |
 | X7 | A vanished host with unknown key patterns blocks all reports | Open | `EmitterLifecycleTest` (`P4`) | |

@@ -6,7 +6,7 @@ A model tester who wrote none of the changes read the diff of every test file of
 
 | Test | Change | Verdict |
 |---|---|---|
-| `BacklogTest.stalledLeaderRefusesOffersInsteadOfQueueingThem` | It wraps its calls in `BulkQueues.offers()` itself, and sends 3 instead of 2 | **Looser, only partly for a product reason.** The refusal has moved before parsing, and two offers now run at once, which explains the calls. But the test used to reach the refusal through the service that collectors call. No test now covers `ControlMethod.findQueue` or its use in `NodeRoutes`, so a leader that queued offers without a bound would pass. `SlowLeaderTest` covers only the client, against a stub's 429 |
+| `BacklogTest.stalledLeaderRefusesOffersInsteadOfQueueingThem` | It wraps its calls in `BulkQueues.offers()` itself, and sends 3 instead of 2 | **Looser, only partly for a product reason.** The refusal has moved before parsing, and two offers now run at once, which explains the calls. But the test used to reach the refusal through the service that collectors call. No test now covers `ControlMethod.findQueue` or its use in `NodeRoutes`, so a leader that queued offers without a bound would pass. `SlowLeaderTest` covers only the client, against a stub's 429. `BulkRoutesTest` now covers the routes |
 | `BacklogTest.limitOnAssembliesGrowsWithTheCollectors` | 384 accepted at once became exactly 128, 384 and 384 in three rounds | Weaker on the first round, for a product reason: the [slow start](leader-overload.md). The ceiling is still exact |
 | `ShardHostTest.oneSliceLeavesABacklogOfAtMostThirtySeconds` | Replaced by `sliceStaysShortBehindAnyBacklog` | As strict on the opposite contract, for a product reason: the forced step [blocked confirmations](analysis-backlog.md). The backlog's bound now comes from sampling. `AnalysisCostTest` checks the recorded share and that new races complete, but no test states the bound in seconds |
 | `SingleVoterCheckTest.backupUnderOtherIdsNamesItsVoters` | Removed | The refusal no longer exists, because such a backup is [merged](cluster-history.md). `RestoreTest.backupOpensUnderOtherIds` and the `renamed` cases of `ReleasedDataTest` assert more |
