@@ -9,6 +9,7 @@
   | A charge was queued during an upgrade | Only format 5 searches early | The upgrade adds the searches of queued jobs and pending rechecks |
 
 - **A fourth find:** A worker's pause made a recheck inconclusive, which ended it, and a refunded duplicate stayed a report. The stored search now decides that case, and any other inconclusive recheck is repeated twice.
+- **Seen at full size:** A generated candidate whose call could not be decoded made its search fail every 5 s for 20 minutes. Such a search now ends without a result (`RecheckTest.searchOfAMalformedCandidateIsNotRepeated`).
 - **What failed:** Delaying every large deletion of the log by 12 s. It also kept the log of a class that had expired, which `RetentionTest` forbids, and gave little time.
 - **Cost:** After an outage, or a late candidate with a repeated call, the log shrinks 30 s later.
 - **Still open:** A job that waits for over 105 s before the switch to format 5 has no search, and its logs are gone. It is an anomaly until its race recurs.

@@ -12,6 +12,7 @@ import io.raceproof.protocol.cluster.EmitterProgress;
 import io.raceproof.protocol.cluster.LaterCalls;
 import io.raceproof.protocol.cluster.RosterEntry;
 import io.raceproof.protocol.cluster.WindowDefect;
+import io.raceproof.protocol.codec.FormatException;
 import io.raceproof.protocol.config.Configuration;
 import io.raceproof.protocol.json.CompressedJson;
 import io.raceproof.protocol.witness.Candidate;
@@ -27,12 +28,16 @@ import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs the searches of the {@link LaterCallTable} before the logs lose their batches, whether or
  * not a sandbox is free. One thread calls it.
  */
 public final class LaterCallService {
+  private static final Logger LOG = LoggerFactory.getLogger(LaterCallService.class);
+
   /** Lets the last events and reader sites within {@code max_staleness} arrive. */
   static final Duration DELIVERY_DELAY = Duration.ofSeconds(5);
 
@@ -118,17 +123,30 @@ public final class LaterCallService {
       String id = due.search.occurrenceId();
       // A search that fails must not hold up the others.
       retryMicros.put(id, nowMicros + RETRY_INTERVAL_MICROS);
-      Candidate candidate =
-          CompressedJson.decodeValue(access.readBlob(due.search.candidate()), Candidate.class);
-      List<LaterCalls> results =
-          searcher.searchCalls(candidate, due.known, due.complete, due.lossyServices);
-      if (access.callLocked(state -> mayHideCall(state.getRoster(), due, candidate))) {
-        results = results.stream().map(LaterCalls::withGap).toList();
-      }
+      List<LaterCalls> results = searchCalls(searcher, due);
       access.commitCommand(new StateCommand.SaveLaterCalls(id, results, nowMicros));
       retryMicros.remove(id);
     }
     return selected.isPresent();
+  }
+
+  /** A malformed candidate has no results, because a repeated search would fail alike. */
+  private List<LaterCalls> searchCalls(Searcher searcher, DueSearch due) throws IOException {
+    byte[] content = access.readBlob(due.search.candidate());
+    try {
+      Candidate candidate = CompressedJson.decodeValue(content, Candidate.class);
+      List<LaterCalls> results =
+          searcher.searchCalls(candidate, due.known, due.complete, due.lossyServices);
+      return access.callLocked(state -> mayHideCall(state.getRoster(), due, candidate))
+          ? results.stream().map(LaterCalls::withGap).toList()
+          : results;
+    } catch (FormatException malformed) {
+      LOG.warn(
+          "Cannot search the later calls of {}: {}",
+          due.search.signatureId(),
+          malformed.getMessage());
+      return List.of();
+    }
   }
 
   private Optional<DueSearch> selectSearch(

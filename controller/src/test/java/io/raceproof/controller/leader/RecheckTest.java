@@ -23,6 +23,7 @@ import io.raceproof.protocol.cluster.ReplayJob;
 import io.raceproof.protocol.cluster.Role;
 import io.raceproof.protocol.cluster.ServicePatterns;
 import io.raceproof.protocol.cluster.WindowDefect;
+import io.raceproof.protocol.codec.FormatException;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.finding.Assessment;
@@ -316,6 +317,19 @@ class RecheckTest {
     leader.advanceSeconds(70);
 
     assertThat(searched).containsExactly(Anomaly.OVERWRITTEN_READ, Anomaly.NONE);
+  }
+
+  @Test
+  void searchOfAMalformedCandidateIsNotRepeated() throws IOException {
+    leader.searcher =
+        (candidate, known, complete, lossyServices) -> {
+          throw new FormatException("truncated input");
+        };
+    submitRepeatedCall(Anomaly.OVERWRITTEN_READ);
+
+    leader.advanceSeconds(70);
+
+    assertThat(leader.state.getLaterCalls().listPending()).isEmpty();
   }
 
   @Test

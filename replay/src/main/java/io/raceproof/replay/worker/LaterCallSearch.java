@@ -46,6 +46,7 @@ public record LaterCallSearch(
         candidate.traces().stream()
             .flatMap(trace -> trace.events().stream())
             .filter(event -> event.kind() == EventKind.CALL && Events.isHttpExchange(event))
+            .filter(call -> LinkIds.findRequest(call).isPresent())
             .filter(
                 call ->
                     LinkIds.findUnansweredRequest(call).isPresent()
