@@ -160,6 +160,7 @@ Each entry records one design decision or measurement: the problem, the options 
 - [Review of changed tests](test-review.md)
 - Reviews of the tests that changed after 16e159c7: [the agent](review-of-agent-tests.md), [the controller](review-of-controller-tests.md) and [verdicts](review-of-verdict-tests.md)
 - [Review of sampled classes and order-dependent stubs](review-of-sampling-and-stubs.md)
+- [Review of the tests that changed with the speed work and the report state](review-of-speed-and-report-tests.md)
 - [One pool for all tests](test-pool.md)
 - [One script starts every store](store-script.md)
 - [Known bugs without an entry of their own](remaining-rows.md)
