@@ -10,11 +10,17 @@ import io.raceproof.controller.state.KeptCandidate;
 import io.raceproof.controller.state.Report;
 import io.raceproof.controller.state.SignatureHistory;
 import io.raceproof.controller.state.StateCommand;
+import io.raceproof.protocol.concurrent.DaemonThreads;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,6 +37,9 @@ final class ForeignLogMerger {
   private static final int MAX_BATCH_BLOB_COUNT = 64;
 
   private static final int MAX_BATCH_BYTES = 1 << 20;
+
+  /** Each copy waits for a round trip and a majority's fsync, and the node is unready meanwhile. */
+  private static final int COPY_THREAD_COUNT = 16;
 
   private final ForeignLog log;
   private final BlobStore localBlobs;
@@ -113,21 +122,47 @@ final class ForeignLogMerger {
   private int commitBatch(List<Entry> entries) throws IOException {
     List<byte[]> commands = new ArrayList<>();
     int byteCount = 0;
-    int blobCount = 0;
+    List<BlobId> blobIds = new ArrayList<>();
     while (commands.size() < entries.size()
         && byteCount < MAX_BATCH_BYTES
-        && blobCount < MAX_BATCH_BLOB_COUNT) {
+        && blobIds.size() < MAX_BATCH_BLOB_COUNT) {
       Entry entry = entries.get(commands.size());
-      for (BlobId id : entry.blobIds()) {
-        replicateBlob(id);
-      }
       byte[] command = entry.command().encode();
       commands.add(command);
       byteCount += command.length;
-      blobCount += entry.blobIds().size();
+      blobIds.addAll(entry.blobIds());
     }
+    replicateBlobs(blobIds);
     leader.submitCommand(StateCommand.encodeBatch(commands));
     return commands.size();
+  }
+
+  /** Returns once all are durable on a majority. */
+  void replicateBlobs(List<BlobId> ids) throws IOException {
+    ExecutorService threads =
+        Executors.newFixedThreadPool(
+            COPY_THREAD_COUNT, task -> DaemonThreads.createThread("foreign-blob-copy", task));
+    try {
+      List<Future<BlobId>> copies = new ArrayList<>();
+      for (BlobId id : ids) {
+        copies.add(
+            threads.submit(
+                () -> {
+                  replicateBlob(id);
+                  return id;
+                }));
+      }
+      for (Future<BlobId> copy : copies) {
+        copy.get();
+      }
+    } catch (ExecutionException e) {
+      throw new IOException("cannot copy a blob of the backup: " + e.getCause(), e.getCause());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while copying the blobs of the backup");
+    } finally {
+      threads.shutdownNow();
+    }
   }
 
   /** The leader treats a record without its blob as it does after any other restore. */

@@ -1,0 +1,8 @@
+# A restored controller was not ready for minutes
+
+- **Found:** by the first runs of `bin/fault-test --scenario restores`, on four saturated cores. After an empty start, a controller that was restored from its old disk took 9 minutes to merge its 4,884 blobs, and was not ready meanwhile.
+- **Cause:** Thread dumps showed `foreign-log-merge` waiting for the replies to one blob's copies. It copied one blob at a time, and each queued or kept candidate has one.
+- **Fix:** A batch's blobs are copied by 16 threads. The batch is still committed only once all are durable.
+- **Test:** `ForeignLogMergerTest`.
+- **What remains:** The gain is not measured, and the scenario has not run since. Each further backup of the same history copies its blobs again.
+  Controllers that have just started empty also refuse a decision with status 400 and advice to upgrade the voters, where 503 would be right.
