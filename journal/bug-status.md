@@ -177,20 +177,20 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | U35 | Past 50,000 live subscriptions or coroutines, operations leave gaps | Open | None | |
 | U36 | A hot key's findings are `incomplete` past its limits on code paths, writers and classes | Open | None | |
 | N1 | Occurrence counts are lost when the leader fails | Open | None | |
-| N2 | Occurrence counts are too high after a total power loss or a restart | Open | None | |
+| N2 | Occurrence counts are too high after a total power loss or a restart | Open | `LateAndReplayedConflictTest` (`surplus-occurrences`) | [occurrence-counts](occurrence-counts.md) |
 | N3 | A class that expires across a leader change is not counted as `shed` | Open | None | |
 | N4 | After a restore, `status` counts later events as `pending` | Open | `StoredDataTest` (`restored-counts`) | |
 | N5 | Several SQL writes in one string lack update counts, and an unknown RabbitMQ commit counts as sent | Open | None | |
-| W1 | The fault test's deep workload was lightened after a failure | Open | None | |
-| W2 | Several tests and harnesses were cut without a review | Open | None | |
-| W3 | The oracle's rule for stored statuses had no review, and the checker lacks it | Open | None | |
-| W4 | The total power loss was removed from the test of occurrence counts | Open | None | |
-| W5 | The fleet's deep twins were loosened, and their earlier shape was not kept as a bug | Open | None | |
-| W6 | Incident 6 accepts an anomaly where it required a report | Open | None | |
-| W7 | Three harnesses' start-up timeouts were raised | Open | None | |
+| W1 | The fault test's deep workload was lightened after a failure | Open | `bin/fault-test --depth 15 --dense` | The workload is back, and has not run. Its bundles should still differ from the events sent, because minimization replaces its words |
+| W2 | Several tests and harnesses were cut without a review | Open | None | Reviewed in [test-review](test-review.md#changes-that-had-no-review-at-16e159c7). No test applies a printed declaration any more |
+| W3 | The oracle's rule for stored statuses had no review, and the checker lacks it | Open | None | Reviewed in [test-review](test-review.md#changes-that-had-no-review-at-16e159c7). The checker still lacks the rule |
+| W4 | The total power loss was removed from the test of occurrence counts | Fixed | `LateAndReplayedConflictTest` (`surplus-occurrences`) | The case is back, and expected to fail for N2 |
+| W5 | The fleet's deep twins were loosened, and their earlier shape was not kept as a bug | Open | `bin/fleet verify --depth 15 --rows 93` | The shape is back as a bug, and has not run under Raceproof |
+| W6 | Incident 6 accepts an anomaly where it required a report | Open | `open/oversell-report` | The expectation is back, and the group has not run |
+| W7 | Three harnesses' start-up timeouts were raised | Scope | None | Reviewed in [test-review](test-review.md#changes-that-had-no-review-at-16e159c7): they bound no result |
 | W8 | The oracle's and the corpus's tests accept anomalies, or check only counts | Open | None | |
 | W9 | Several tests decide or declare their race instead of needing a proof | Open | None | |
-| W10 | An `open/` group passes on any verdict | Open | None | |
+| W10 | An `open/` group passes on any verdict | Fixed | `cases/run-groups` prints `WORSE` | The known outcomes come from this table. No open group has run since |
 | W11 | The checker's exactness rule is wider than the oracle's, and they share an evaluator | Open | None | |
 | W12 | No zone's loss cuts a planted race, and some timings and bounds are not varied | Open | None | |
 | W13 | Tests skip without their environment, and many were never seen to fail | Open | None | |
@@ -452,7 +452,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | check-14 | A reader's probe that gets no response gives a false report | Fixed | `ProbeRunnerTest` | [unanswered-probe](bugs/unanswered-probe.md) |
 | check-15 | A run may end while a process opens its first store connection | Open | None | [unanswered-probe](bugs/unanswered-probe.md) |
 | check-16 | A real bug, `artworkreferences`, was refuted in one of two runs | Open | `corpus/verify --set 6` | The cause is not shown |
-| check-17 | At a load average near 300, late batches left 16 of 45 bugs `incomplete` | Open | `corpus/verify --set 5` | The cause is not shown. A run at a load average near 100 reproduced 44 |
+| check-17 | At a load average near 300, late batches left 16 of 45 bugs `incomplete` | Open | `corpus/verify --set 5` | [late-seals-on-saturated-cores](bugs/late-seals-on-saturated-cores.md). Two multipliers are fixed (`TimeSlicerTest`, `EmitterSessionTest`). The CPU time of a cold start remains |
 | upgrades-1 | A fixed report is reopened and posted if the callee that fixed it cannot start | Fixed | `SliceSearchTest`, `finds/rollout/callee-refused-pull`, `finds/rollout/callee-start-failure`, `finds/rollout/hung-registry` | [rerun-with-a-stubbed-callee](bugs/rerun-with-a-stubbed-callee.md) |
 | upgrades-2 | Accepting one outcome marks another harm of the same run `fixed` | Fixed | `AcceptedOutcomeTest`, `finds/operator/accepted-bonus-fixes-loss` | [accepted-outcome-hides-harm](bugs/accepted-outcome-hides-harm.md) |
 | upgrades-3 | An accepted outcome hides another harm of the same run from the start | Fixed | `AcceptedOutcomeTest`, `finds/operator/accepted-bonus-hides-loss` | [accepted-outcome-hides-harm](bugs/accepted-outcome-hides-harm.md) |
