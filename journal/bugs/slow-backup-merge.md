@@ -6,3 +6,5 @@
 - **Test:** `ForeignLogMergerTest`.
 - **What remains:** The gain is not measured, and the scenario has not run since. Each further backup of the same history copies its blobs again.
   Controllers that have just started empty also refuse a decision with status 400 and advice to upgrade the voters, where 503 would be right.
+- **The runs:** Both used `--decisions --delay-commands --seconds 30 --events-per-second 500 --seed 1`, and neither reached the checker. The first ended at that status 400.
+  The second ended at a report that had no bundle after the five minutes of settling, for a cause that is not shown. The test now records the first as unacknowledged and the second as a violation.

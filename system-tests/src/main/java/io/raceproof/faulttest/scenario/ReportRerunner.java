@@ -63,7 +63,7 @@ public final class ReportRerunner {
               .anyMatch(name -> name.startsWith(ServiceDefinition.CHECKOUT_PREFIX));
       try {
         (inCheckout ? checkoutFiles : accountFiles).add(exportBundle(report, ""));
-      } catch (IOException | FormatException e) {
+      } catch (IOException | FormatException | IllegalArgumentException e) {
         return List.of(
             Violation.Rule.REPORTS_RERUN.createViolation(
                 "cannot open the bundle of " + report.id() + ": " + e));
