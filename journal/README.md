@@ -101,6 +101,7 @@ Each entry records one design decision or measurement: the problem, the options 
 - [Slicing deep checkouts](slicing.md)
 - [Counters whose results are used](counter-results.md)
 - [Validating a proof with every service live](whole-run-validation.md)
+- [The speed of a deep proof with its validation](deep-proof-speed.md)
 - [Pinned builds](pinned-builds.md)
 - [Guessing a token's word in a rerun](token-guesses.md)
 

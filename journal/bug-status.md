@@ -129,12 +129,12 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | T1 | With saturated sandboxes, an anomaly waits over ten minutes | Open | `bin/fault-test --depth 40 --seconds 150 --overlap 2 --seed 21 --decisions` | |
 | T2 | A burst of over 100 bugs takes over five minutes | Open | `open/burst` | [Reduced](bugs/cold-sandboxes-in-a-burst.md) |
 | T3 | On saturated CPUs with faults, reports take over ten minutes | Open | `open/saturated-cpus` | |
-| T4 | Deep reports miss the target of 30 s | Open | `bin/fleet verify --depth 30` | The validation has lengthened them |
+| T4 | Deep reports miss the target of 30 s | Open | `bin/fleet verify --depth 30` | 27 to 67 s with the validation. [deep-proof-speed](deep-proof-speed.md) |
 | T5 | A new bug waits while all slots replay other anomalies | Open | None | [Reduced](bugs/deep-replays-ran-twice.md) |
 | T6 | Two stopped collectors delay reports by two minutes | Open | `ReplacedCollectorTest`, `operator/drained-collectors` | [replaced-collector](bugs/replaced-collector-blocked-replays.md). Fixed unless they fail together, which has no case |
 | T7 | A race between a hot key's busiest sites waits for their harmless classes | Open | `HotKeyBacklogTest` (`key-backlog`) | |
 | T8 | Every map change reads the whole retained log | Open | None | New races no longer wait for it ([new-races-waited-for-the-old-log](bugs/new-races-waited-for-the-old-log.md)). The read remains |
-| T9 | A checkout of 15 hops in three processes is not sliced, and takes minutes | Open | `bin/fleet verify --services 15 --depth 15 --processes 3 --flows stock/write-back` | |
+| T9 | A lost write among 15 hops in three processes is sliced and reproduced, but stays an anomaly | Open | `bin/fleet verify --services 15 --depth 15 --processes 3 --flows stock/write-back` | |
 | T10 | A replay takes minutes if its requests retry the `INSERT` of a lock row | Open | `open/row-lock` | |
 | T11 | A race in a request that appends to a list without a consumer is queued 5 s later | Scope | None | Within the promised five minutes |
 | T12 | Verdicts and `status` wait while the leader writes a snapshot | Open | None | |
@@ -434,7 +434,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | fixes-32 | A redelivery after a crash or rebalance, and a plain loop's retry from memory, are not seen | Open | None | [ignored-redelivery](bugs/ignored-redelivery.md) |
 | fixes-33 | A candidate does not wait for a timer that has not fired, or a queue that no worker has polled | Open | None | [background-work-counted-as-finished](bugs/background-work-counted-as-finished.md) |
 | fixes-34 | A repair by a stored routine or `COPY` is not seen | Open | None | [unrecorded-repair-jobs](bugs/unrecorded-repair-jobs.md) |
-| fixes-35 | With the validation, a real oversell at depth 30 has no report 130 s after the traffic | Open | `bin/fleet verify --depth 30`, as in `docs/slicing.md` | [deep-oversell-unreported-at-timeout](bugs/deep-oversell-unreported-at-timeout.md). An earlier wrong veto did not recur in three runs |
+| fixes-35 | With the validation, a real oversell at depth 30 has no report 130 s after the traffic | Fixed | `SequenceSearchTest` | [deep-oversell-unreported-at-timeout](bugs/deep-oversell-unreported-at-timeout.md) |
 | fixes-36 | After the fix of proofs-13, no oversell was proven on a Redis client's event loop | Fixed | `RedisSafetyIT.commandOfAnEventLoopHasTheTtlOfItsKey`, `ReactiveReplayIT` | [event-loop-ttl](bugs/event-loop-ttl.md) |
 | check-1 | Of two merged backups, the older one's decision wins | Fixed | `ForeignRecordsTest`, `finds/operator/merge-older-decision` | [merge-kept-an-older-decision](bugs/merge-kept-an-older-decision.md) |
 | check-2 | A queued, refunded duplicate is reported after the collectors' logs are lost | Fixed | `WitnessLookupTest`, `finds/operator/restore-without-refund` | [refund-lost-in-a-restore](bugs/refund-lost-in-a-restore.md) |

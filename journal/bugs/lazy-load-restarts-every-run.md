@@ -6,5 +6,5 @@
 - **Fix:** `LazyLoads`. If the repetition only omits reads and calls that production's requests did not make either, and takes production's path, those become part of a fresh process's start. They are released at once, and are no steps. The report's run on fresh processes therefore has the same steps as the warm ones.
 - **Rejected:** Discarding the first run. The extra call shifts the schedule's operation counts, so the fresh reproduction would differ and restart everything again. Hiding the load on warm processes too: a reload there may be a reaction to the race.
 - **Wrong guess:** The first version required a fetched event for the load. The case's token comes from a catalog service, which simply became live, so nothing was fetched and the case still took 68 starts.
-- **Tests:** `LazyLoadsTest`, and the case, which now takes 4 starts and 44 runs.
+- **Tests:** `LazyLoadsTest`, `SlicedCheckoutIT.reportsAndRerunsARaceBesideALazyLoad`, and the case, which now takes 4 starts and 44 runs.
 - **Open:** A load that first happens on a path that only another schedule takes still restarts every run. So does a rerun whose load is a `POST` that its bundle lacks. The public shop was not run again.

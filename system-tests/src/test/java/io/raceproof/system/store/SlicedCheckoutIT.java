@@ -132,9 +132,9 @@ class SlicedCheckoutIT extends ServiceFixture {
     awaitWhileRunning().until(() -> listKeys(saveFindings(), "confirmed").contains("taxed"));
   }
 
-  /** The sibling's warm-up caches a default, which would hide the read that a rerun needs. */
+  /** The sibling's first request caches a setting, which must not restart every run. */
   @Test
-  void validationRestartsASiblingThatRemembersItsWarmUp() throws IOException {
+  void reportsAndRerunsARaceBesideALazyLoad() throws IOException {
     Path configuration = startShop(catalog -> {});
     sendOrder(URI.create("http://127.0.0.1:" + (servicePort + 1) + "/rated/rate/1"), 0).join();
     raceUntil("rated", 30, 30, 70);
