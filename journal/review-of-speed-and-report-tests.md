@@ -41,3 +41,5 @@ Each new unit and integration test has an assertion. These checks show less than
 | `SearchMemoTest.searchesAgainIfOnlyTheRequestsOfTheHandlersDiffer` | It passes on the earlier code too, and guards against a rejected design |
 | `ReportModelTest` | The model reads the product's `isWithdrawn` for a rerun's verdict, and `isRetracted` for its one exception. It is not independent on those paths |
 | The frameworks cases `pending-list`, `queue-of-ids`, `pg-notify`, `jetty-client` and `apache-async-client` | They pass on `inconclusive`, for [a product reason](bugs/work-outside-the-trace.md). They show that the double charge is not cleared, not that it is reported |
+
+After this review, `DecisionClient` tolerates those statuses only with `--delay-commands`, `list_outcomes` keeps a hyphenated name whole, and `routine-lease` has its known outcome. The reviewer has not read those changes.

@@ -24,7 +24,7 @@ def list_outcomes(log_text):
         return outcomes
     start = log_text.rfind("\nBUG")
     message = log_text[start:] if start >= 0 else log_text.rstrip().rpartition("\n")[2]
-    states = set(re.findall(r"\w+", message)) & OUTCOMES_BY_STATE.keys()
+    states = set(re.findall(r"[\w-]+", message)) & OUTCOMES_BY_STATE.keys()
     return [grade_states(states)] if states else ["missed"] if "no finding" in message else []
 
 

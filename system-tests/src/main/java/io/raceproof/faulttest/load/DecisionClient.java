@@ -114,7 +114,13 @@ public final class DecisionClient {
       } else {
         acknowledged = sendWithCopies(revisions, request);
       }
-    } catch (IOException | NoSuchElementException | IllegalArgumentException failed) {
+    } catch (IOException | NoSuchElementException failed) {
+      acknowledged = false;
+    } catch (IllegalArgumentException refused) {
+      // Only a run with delayed commands has overtaken ones, or controllers that start empty.
+      if (delayingClient == null) {
+        throw refused;
+      }
       acknowledged = false;
     }
     recorder.addDecisionWrite(
