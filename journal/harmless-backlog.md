@@ -106,6 +106,9 @@ The burst is `bin/fleet verify --services 400 --bug-copies 4 --twin-copies 5 --s
 |---|---|---|---|---|---|---|---|---|---|---|
 | `73bf7f3c` | 8101 | 65 | 98 | 112 | 121 | Ten not by 315 s | 88 | 0 | 647 | About 1,180 |
 | With the changes | 8101 | 86 | 117 | 135 | 136 | 264 s | 92 | 0 | 1,678 | About 800 |
+| With all changes, and the deep proofs' | 9201 | 74 | 112 | 127 | 135 | One not at the timeout | 90 | 0 | 1,172 | Not counted |
+
+The changes were chosen on seed 8101, and 9201 was new. Its host delayed it by 9% of its CPU time. The missed bug, `closing/check-first`, had one inconclusive replay, and its other jobs were still queued.
 
 ## What stands in the way
 
