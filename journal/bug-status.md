@@ -5,7 +5,7 @@ The table has the bugs that were known at `16e159c7`, and all that were found in
 
 | State | Meaning | Rows |
 |---|---|---|
-| Fixed | The named test guards the fix | 195 |
+| Fixed | The named test guards the fix | 196 |
 | Open | The named test or case is expected to fail, and a named command has shown the bug. A bug that is partly fixed is open, with what remains | 243 |
 | No possible fix | A journal entry shows that | 0 |
 | Scope | A [limit](../docs/limits.md) that breaks no promise | 11 |
@@ -221,6 +221,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | peak-1 | At full size, the first candidates stall the leader and all detection | Fixed | `LeaderLoadTest`, `SlowLeaderTest`, `HeartbeatTimeoutTest` | [leader-collapse](bugs/leader-collapse.md). At full size the leader kept its role, and windows were decided. peak-7 and peak-8 remain |
 | peak-2 | `status` is silent or wrong while no window is decided | Fixed | `LeaderLoadTest` | [status-silent-on-stalled-windows](bugs/status-silent-on-stalled-windows.md) |
 | peak-3 | Collectors are admitted several times at a start | Fixed | `LeaderLoadTest` | [collector-added-repeatedly](bugs/collector-added-repeatedly.md). The cause was read from the code |
+| speedups-1 | A rerun clears a wrong fix that fails only on a cache miss | Fixed | `LazyLoadsTest` | [lazy-load-cleared-a-wrong-fix](bugs/lazy-load-cleared-a-wrong-fix.md) |
 | peak-4 | Emitters try a lost zone's collectors in turn, and are late for a minute | Fixed | `ZoneTest`, `CollectorRotationTest`, `SocketTransportTest` | [emitters-walked](bugs/emitters-walked-through-a-lost-zone.md) |
 | peak-5 | A collector that died long ago blocks replays at the next failure | Fixed | `ReplacedCollectorTest` | [replaced-collector](bugs/replaced-collector-blocked-replays.md) |
 | peak-6 | A replay that starts 32 processes can fail in a sort | Fixed | None | [sort-by-a-changing-key](bugs/sort-by-a-changing-key.md) |

@@ -22,12 +22,26 @@ public final class LazyLoads {
   /** The routes of calls, and the keys of reads. */
   private final Set<String> targets = new HashSet<>();
 
+  private boolean disabled;
+
   public boolean contains(Event operation) {
     return !targets.isEmpty() && isLoadOf(operation, targets::contains);
   }
 
   void addAll(LazyLoads other) {
-    targets.addAll(other.targets);
+    if (!disabled) {
+      targets.addAll(other.targets);
+    }
+  }
+
+  /** Makes every load a step again, for good. Returns false if none was known. */
+  public boolean tryDisable() {
+    if (targets.isEmpty()) {
+      return false;
+    }
+    targets.clear();
+    disabled = true;
+    return true;
   }
 
   /**
@@ -55,7 +69,8 @@ public final class LazyLoads {
             .filter(
                 event -> omitted.stream().noneMatch(call -> isInside(event, call.event().getId())))
             .toList();
-    return omitted.stream()
+    return !disabled
+        && omitted.stream()
             .allMatch(
                 step ->
                     streamTargets(step.event()).noneMatch(actorTargets::contains)

@@ -42,7 +42,11 @@ record PlanExplorer(
       OutsideOrder order = options.goal().outsideOrder();
       start = order == null ? start : start.withOutsideOrder(order);
       if (!options.recordedBuild()) {
-        return new SampledRerun(start, options).explore();
+        Verdict rerun = new SampledRerun(start, options).explore();
+        // A fix may fail only when its cache misses, which no warm process repeats.
+        return rerun.showsNoHarm() && plan.lazyLoads().tryDisable()
+            ? explorePlan(plan, options.withoutReuse())
+            : rerun;
       }
       Exploration exploration = new Exploration(start, options);
       Verdict verdict = exploration.explore();

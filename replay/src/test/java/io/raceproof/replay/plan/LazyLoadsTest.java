@@ -48,6 +48,17 @@ class LazyLoadsTest {
     assertThat(addOmitted(TOKEN_CALL, recordedPath, /* recordedBuild= */ false)).isFalse();
   }
 
+  @Test
+  void disabledLoadsAreStepsAndAreNotLearnedAgain() {
+    assertThat(loads.tryDisable()).isFalse();
+    assertThat(addOmitted(TOKEN_CALL, recordedPath, /* recordedBuild= */ true)).isTrue();
+
+    assertThat(loads.tryDisable()).isTrue();
+
+    assertThat(addOmitted(TOKEN_CALL, recordedPath, /* recordedBuild= */ true)).isFalse();
+    assertThat(loads.contains(TOKEN_CALL)).isFalse();
+  }
+
   private boolean addOmitted(Event omitted, List<RunStep> repetition, boolean recordedBuild) {
     List<RunStep> first = new ArrayList<>(repetition);
     first.add(0, new RunStep(0, "0 omitted#0", omitted, RunStep.Execution.LIVE));

@@ -1,0 +1,8 @@
+# A rerun took a wrong fix's cache miss for a lazy load
+
+- **Found:** by a model tester of [the faster replay of lazy loads](lazy-load-restarts-every-run.md), before its release. A fix that locks a cached account, or that reads a flag on a miss and uses its default, was `fixed`. Production lost a debit on each new account.
+- **Cause:** The fix's read happened only in the first run, so it counted as a part of the process's start. The search then ran on a warm process that had cached the entity, and no schedule took the miss.
+- **Options:** Learning no load in a rerun would also slow down every rerun that reproduces, which had timed out before.
+- **Fix:** A load may still help a rerun to reproduce. If the rerun finds no harm, it is repeated on fresh processes with each load as a step.
+- **Test:** The tester's flows `lazy-lock` and `cold-lock`, which are not in the repository yet. `LazyLoadsTest` covers only the switch, so no test of the suite fails without the repetition.
+- **Cost:** Clearing a correct fix of such a service restarts its processes for every run, as on `16e159c7`, after the warm search.
