@@ -42,6 +42,12 @@ record PlanExplorer(
       OutsideOrder order = options.goal().outsideOrder();
       start = order == null ? start : start.withOutsideOrder(order);
       if (!options.recordedBuild()) {
+        if (options.reuse() == ProcessReuse.WARM
+            && variant == null
+            && !testbed.hasFreshProcesses()) {
+          // After an earlier replay of these requests, no run would show what the build caches.
+          testbed.restartProcessesWithSpares();
+        }
         Verdict rerun = new SampledRerun(start, options).explore();
         // A fix may fail only when its cache misses, which no warm process repeats.
         return rerun.showsNoHarm() && plan.lazyLoads().tryDisable()
