@@ -103,6 +103,7 @@ class RestoreTest {
     Voter remaining = voters.get(0);
     createVoters("added");
     voters.set(0, remaining);
+    createClients();
     for (Voter voter : voters) {
       restoreBackup(voter);
     }
@@ -174,6 +175,10 @@ class RestoreTest {
     for (int index = 0; index < 3; index++) {
       voters.add(new Voter(prefix + index, "http://127.0.0.1:" + LoopbackPorts.findFreePort()));
     }
+    createClients();
+  }
+
+  private void createClients() {
     List<String> urls = voters.stream().map(Voter::address).toList();
     seeder = new FindingSeeder(null, urls.toArray(String[]::new));
     decisions =
