@@ -99,7 +99,8 @@ final class Batcher {
             startMicros,
             buffer.getClock().readMicros(),
             writer.getEventCount(),
-            true);
+            /* hasAccesses= */ true,
+            /* hasCalls= */ true);
     writer = replacement;
   }
 

@@ -2,6 +2,7 @@ package io.raceproof.emitter;
 
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.LinkIds;
 import io.raceproof.protocol.event.Operation;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,11 @@ public abstract class DeferredEvent {
       public Event createEvent() {
         return complete;
       }
+
+      @Override
+      public boolean isExemptFromSampling() {
+        return LinkIds.isOutsideWrite(complete);
+      }
     };
   }
 
@@ -50,6 +56,11 @@ public abstract class DeferredEvent {
 
   /** Whether a gap with its key patterns replaces the event. Runs after {@link #createEvent}. */
   public boolean isStoreUnknown() {
+    return false;
+  }
+
+  /** Whether this is an outside write that can be redacted, which may offset a race's effect. */
+  public boolean isExemptFromSampling() {
     return false;
   }
 

@@ -8,6 +8,7 @@ import io.raceproof.protocol.clock.HybridClock;
 import io.raceproof.protocol.event.DestinationIds;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.LinkIds;
 import io.raceproof.protocol.wire.Frame;
 import java.lang.ref.Reference;
 import java.util.Iterator;
@@ -17,6 +18,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -32,11 +34,20 @@ public final class EventBuffer {
   /** How long an event may run after {@link #canSkipEvent} without reaching a recorded window. */
   private static final long MAX_SKIPPED_DURATION_MICROS = 1_000_000;
 
+  /** Sampling must still shed the load of a service whose work consists of outside writes. */
+  private static final long MAX_EXEMPT_BYTES_PER_SECOND = 64 << 10;
+
+  private static final long EXEMPT_BURST_MICROS = 4_000_000;
+
+  /** The time until which the exempt events so far have used up their rate. */
+  private final AtomicLong exemptUntilMicros = new AtomicLong();
+
   private final EventQueue queue;
   private final MemoryBudget budget;
   private final UnwatchedCounts unwatchedCounts = new UnwatchedCounts();
 
   private final Set<Long> destinationIds = ConcurrentHashMap.newKeySet();
+  private final Set<Long> calleeIds = ConcurrentHashMap.newKeySet();
   private final GapRecorder gaps = new GapRecorder();
   private final PendingCommands commands = new PendingCommands(gaps);
   private final HybridClock clock;
@@ -65,7 +76,7 @@ public final class EventBuffer {
   }
 
   public void emitEvent(DeferredEvent event) {
-    if (isSampledOut(event.startMicros, event.endMicros)) {
+    if (isSampledOut(event.startMicros, event.endMicros) && !tryExemptEvent(event)) {
       dropEvent(Gap.Cause.SAMPLED_OUT, event);
     } else if (event.sizeBytes > MAX_EVENT_BYTES) {
       dropEvent(Gap.Cause.OVERSIZED_EVENT, event);
@@ -78,6 +89,29 @@ public final class EventBuffer {
     }
   }
 
+  private boolean tryExemptEvent(DeferredEvent event) {
+    if (!event.isExemptFromSampling() || event.sizeBytes > MAX_EXEMPT_BYTES_PER_SECOND) {
+      return false;
+    }
+    long nowMicros = clock.readMicros();
+    long costMicros = event.sizeBytes * 1_000_000 / MAX_EXEMPT_BYTES_PER_SECOND;
+    long limitMicros = nowMicros + EXEMPT_BURST_MICROS;
+    return exemptUntilMicros.getAndUpdate(
+            micros -> micros < limitMicros ? Math.max(micros, nowMicros) + costMicros : micros)
+        < limitMicros;
+  }
+
+  /** As {@link #skipEvent}, for an {@link LinkIds#isOutsideWrite outside write}. */
+  public void skipOutsideWrite(long startMicros) {
+    gaps.addUnbuiltEvents(
+        Gap.Cause.SAMPLED_OUT,
+        startMicros,
+        startMicros,
+        EventKind.CALL.eventCount(),
+        /* hasAccesses= */ false,
+        /* hasCalls= */ true);
+  }
+
   /** Counts an event that is sampled out, in place of building and emitting it. */
   public void skipEvent(EventKind kind, long startMicros, long endMicros) {
     boolean hasAccesses = kind == EventKind.COMMAND;
@@ -87,7 +121,8 @@ public final class EventBuffer {
         startMicros,
         hasAccesses ? endMicros : startMicros,
         kind.eventCount(),
-        hasAccesses);
+        hasAccesses,
+        /* hasCalls= */ false);
   }
 
   /** Whether an event with these times would not be sent. */
@@ -183,9 +218,19 @@ public final class EventBuffer {
     }
   }
 
+  /** Declares that the service calls {@code target}, a third party, even if the call is omitted. */
+  public void declareCallee(String target) {
+    Long id = DestinationIds.fromCallee(LinkIds.hashTarget(target));
+    if (!calleeIds.contains(id)) {
+      calleeIds.add(id);
+    }
+  }
+
   void drainDestinations(LongConsumer consumer) {
-    for (Iterator<Long> ids = destinationIds.iterator(); ids.hasNext(); ids.remove()) {
-      consumer.accept(ids.next());
+    for (Set<Long> declared : List.of(destinationIds, calleeIds)) {
+      for (Iterator<Long> ids = declared.iterator(); ids.hasNext(); ids.remove()) {
+        consumer.accept(ids.next());
+      }
     }
   }
 

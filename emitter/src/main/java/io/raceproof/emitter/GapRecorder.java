@@ -4,6 +4,7 @@ import io.raceproof.protocol.batch.Gap;
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.KeyPattern;
+import io.raceproof.protocol.event.LinkIds;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashSet;
@@ -28,6 +29,7 @@ final class GapRecorder {
   synchronized void addEvent(Gap.Cause cause, Event event) {
     OpenGap gap = extendGap(cause, event.position().startMicros(), event.position().endMicros());
     gap.eventCount += event.kind().eventCount();
+    gap.omitsCalls = gap.omitsCalls || LinkIds.isOutsideWrite(event);
     for (Access access : event.accesses()) {
       if (!gap.allPatterns) {
         gap.patternIds.add(KeyPattern.hashPattern(access.resource().key()));
@@ -37,15 +39,22 @@ final class GapRecorder {
   }
 
   synchronized void addUnknownEvents(Gap.Cause cause, long startMicros, long endMicros) {
-    extendGap(cause, startMicros, endMicros).allPatterns = true;
+    addUnbuiltEvents(
+        cause, startMicros, endMicros, 0, /* hasAccesses= */ true, /* hasCalls= */ true);
   }
 
   /** Adds events that were counted but not built, so that their key patterns are unknown. */
   synchronized void addUnbuiltEvents(
-      Gap.Cause cause, long startMicros, long endMicros, long eventCount, boolean hasAccesses) {
+      Gap.Cause cause,
+      long startMicros,
+      long endMicros,
+      long eventCount,
+      boolean hasAccesses,
+      boolean hasCalls) {
     OpenGap gap = extendGap(cause, startMicros, endMicros);
     gap.eventCount += eventCount;
     gap.allPatterns |= hasAccesses;
+    gap.omitsCalls |= hasCalls;
   }
 
   /** Starts or ends a gap of unknown events, which every batch in between continues. */
@@ -82,7 +91,8 @@ final class GapRecorder {
                     gap.endMicros,
                     gap.eventCount,
                     gap.allPatterns ? Set.of() : new HashSet<>(gap.patternIds),
-                    gap.allPatterns));
+                    gap.allPatterns,
+                    !gap.omitsCalls));
           }
         });
     for (OpenGap gap : gaps.values()) {
@@ -94,7 +104,13 @@ final class GapRecorder {
   /** Undoes {@link #drainGaps}, because no batch holds {@code drained}. */
   synchronized void restoreGaps(List<Gap> drained) {
     for (Gap gap : drained) {
-      addUnbuiltEvents(gap.cause(), gap.startMicros(), gap.endMicros(), gap.eventCount(), true);
+      addUnbuiltEvents(
+          gap.cause(),
+          gap.startMicros(),
+          gap.endMicros(),
+          gap.eventCount(),
+          /* hasAccesses= */ true,
+          !gap.keepsCalls());
     }
   }
 
@@ -111,6 +127,7 @@ final class GapRecorder {
     long endMicros = Long.MIN_VALUE;
     long eventCount;
     boolean allPatterns;
+    boolean omitsCalls;
     boolean ongoing;
 
     boolean isEmpty() {
@@ -121,6 +138,7 @@ final class GapRecorder {
       patternIds.clear();
       eventCount = 0;
       allPatterns = ongoing;
+      omitsCalls = ongoing;
       startMicros = ongoing ? endMicros : Long.MAX_VALUE;
       endMicros = ongoing ? endMicros : Long.MIN_VALUE;
     }

@@ -17,11 +17,15 @@ import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventId;
+import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.KeyPattern;
+import io.raceproof.protocol.event.LinkIds;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Position;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.ValueSummary;
+import io.raceproof.protocol.http.HttpBody;
+import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.protocol.wire.Frame;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -683,6 +687,36 @@ class EmitterSessionTest {
   }
 
   @Test
+  void samplingKeepsOutsideWritesUpToARateAndItsGapSaysSo() {
+    advanceMillis(500);
+    session.handleFrame(new Frame.Sampling(0, Long.MAX_VALUE, 0, 0), nowMicros);
+    emitWrite("stock:1", 10);
+    emitOutsideCall("GET");
+    emitOutsideCall("POST");
+    advanceMillis(1000);
+    assertThat(listStoredEvents()).singleElement().matches(LinkIds::isOutsideWrite);
+    assertThat(listGaps()).singleElement().matches(Gap::keepsCalls);
+
+    for (int count = 0; count < 1000; count++) {
+      emitOutsideCall("POST");
+    }
+    advanceMillis(1000);
+    assertThat(listStoredEvents()).hasSizeBetween(100, 900);
+    assertThat(listGaps())
+        .filteredOn(gap -> gap.cause() == Gap.Cause.SAMPLED_OUT)
+        .extracting(Gap::keepsCalls)
+        .containsExactly(true, false);
+  }
+
+  @Test
+  void gapOfUnknownEventsMayOmitCalls() {
+    session.getBuffer().recordGap(Gap.Cause.HOOK_FAILURE, nowMicros, nowMicros);
+    advanceMillis(500);
+
+    assertThat(listGaps()).extracting(Gap::keepsCalls).containsExactly(false);
+  }
+
+  @Test
   void outageDropsOpenlyAndCurrentBatchesGoFirst() {
     advanceMillis(500);
     storedBatches.clear();
@@ -873,6 +907,30 @@ class EmitterSessionTest {
 
   private void emitWrite(String key, int byteCount) {
     session.getBuffer().emitEvent(SampleEvents.createWrite(key, clock.readMicros(), byteCount));
+  }
+
+  private void emitOutsideCall(String method) {
+    Event base = SampleEvents.createWrite("key", clock.readMicros(), 0);
+    Bytes request =
+        new RecordedRequest(method, "/refunds", List.of(), HttpBody.of(Bytes.EMPTY)).encode();
+    session
+        .getBuffer()
+        .emitEvent(
+            new Event(
+                EventKind.CALL,
+                base.origin(),
+                base.site(),
+                base.position(),
+                base.task(),
+                new Operation(
+                    Protocol.HTTP,
+                    "provider:443",
+                    request,
+                    Bytes.EMPTY,
+                    Completion.REPLIED,
+                    Bytes.EMPTY),
+                List.of(),
+                List.of()));
   }
 
   /** Each event takes 10 s to build, and the next is emitted meanwhile. */

@@ -50,6 +50,12 @@ public interface Backend extends UnwatchedCounter {
   /** Counts an event as sampled out, in place of {@link #emit}. */
   default void skipEvent(EventKind kind, long startMicros, long endMicros) {}
 
+  /** As {@link #skipEvent}, for an {@link ContentSource#isOutsideWrite outside write}. */
+  default void skipOutsideWrite(long startMicros) {}
+
+  /** Notes that the service has sent an HTTP request to {@code target}, and no agent answered. */
+  default void declareCallee(String target) {}
+
   /** Notes that the service consumes {@code destination}, the key that a publish accesses. */
   default void declareConsumer(String destination) {}
 

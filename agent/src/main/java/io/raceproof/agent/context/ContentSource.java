@@ -21,6 +21,11 @@ public interface ContentSource {
     return false;
   }
 
+  /** Whether the operation is an HTTP call, other than GET, that no agent answered. */
+  default boolean isOutsideWrite() {
+    return false;
+  }
+
   /**
    * Frees what was captured, once the event is built or sampled out. The host may keep the source
    * reachable.

@@ -16,11 +16,18 @@ import io.raceproof.redaction.UnnamedWords;
 import io.raceproof.redaction.UnreadContent;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The state that all tasks of one entry share. Thread-safe. */
 final class EntryScope implements EventHold {
+  private static final int MAX_OUTSIDE_WRITER_COUNT = 1024;
+
+  /** The sites of the entries that have made an outside write. */
+  private static final Set<Long> OUTSIDE_WRITER_IDS = ConcurrentHashMap.newKeySet();
+
   final long traceId;
   final long traceStartMicros;
   final StepPath entryPath;
@@ -51,6 +58,8 @@ final class EntryScope implements EventHold {
   private volatile boolean detached;
   private volatile boolean eventsReleased;
   private volatile boolean entrySkipped;
+  private volatile boolean skippedEvents;
+  private volatile boolean hasOutsideWrite;
 
   /** Confined to the emitter's thread. */
   private @Nullable EventScrubber scrubber;
@@ -157,9 +166,36 @@ final class EntryScope implements EventHold {
     return entrySkipped;
   }
 
-  /** Whether an event with these times, other than the entry's own, would not be sent. */
+  /**
+   * Whether an event with these times, other than the entry's own, need not be built. An entry that
+   * may make an outside write builds all of them, because they may name secrets in that call.
+   */
   boolean isSampledOut(long startMicros, long endMicros) {
-    return entrySkipped || AgentRuntime.getBackend().isSampledOut(startMicros, endMicros);
+    if (entrySkipped) {
+      return true;
+    }
+    if (!AgentRuntime.getBackend().isSampledOut(startMicros, endMicros)
+        || hasOutsideWrite
+        || OUTSIDE_WRITER_IDS.contains(getSite().id())) {
+      return false;
+    }
+    skippedEvents = true;
+    return true;
+  }
+
+  /** Whether the redactor may lack secrets that only an unbuilt event names. */
+  boolean hasSkippedEvents() {
+    return skippedEvents;
+  }
+
+  void addOutsideWrite() {
+    hasOutsideWrite = true;
+    for (Site site : List.of(initialSite, getSite())) {
+      if (!OUTSIDE_WRITER_IDS.contains(site.id())
+          && OUTSIDE_WRITER_IDS.size() < MAX_OUTSIDE_WRITER_COUNT) {
+        OUTSIDE_WRITER_IDS.add(site.id());
+      }
+    }
   }
 
   @Override

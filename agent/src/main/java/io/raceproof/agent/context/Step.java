@@ -24,10 +24,18 @@ record Step(EntryScope scope, Label label, Site site, TaskState state, long star
 
   void emitEvent(EventKind kind, long endMicros, ContentSource source) {
     Backend backend = AgentRuntime.getBackend();
+    boolean outsideWrite = source.isOutsideWrite();
+    if (outsideWrite) {
+      scope.addOutsideWrite();
+    }
     if (scope.isEntrySkipped()
-        || (backend.isSampledOut(startMicros, endMicros)
+        || (scope.isSampledOut(startMicros, endMicros)
             && (kind != EventKind.ENTRY || scope.trySkipEntry()))) {
-      backend.skipEvent(kind, startMicros, endMicros);
+      if (outsideWrite) {
+        backend.skipOutsideWrite(startMicros);
+      } else {
+        backend.skipEvent(kind, startMicros, endMicros);
+      }
       source.discardContent();
       return;
     }
@@ -45,6 +53,11 @@ record Step(EntryScope scope, Label label, Site site, TaskState state, long star
               scope.releaseEvents(event);
             }
             return event;
+          }
+
+          @Override
+          public boolean isExemptFromSampling() {
+            return outsideWrite && !scope.hasSkippedEvents();
           }
 
           @Override

@@ -271,6 +271,9 @@ public final class ClientExchange implements Joinable, ContentSource {
 
       requestBody.freezeContent();
       responseBody.freezeContent();
+      if (!calleeRecorded && !TARGETS.isAlwaysInstrumented(head.target())) {
+        AgentRuntime.getBackend().declareCallee(head.target());
+      }
       call.finish(this);
     } catch (RuntimeException | Error failure) {
       // Stream wrappers call this method outside any advice.
@@ -299,6 +302,11 @@ public final class ClientExchange implements Joinable, ContentSource {
                     AgentRuntime.getBackend().getOrigin().service(), head.method() + head.uri()))
             : List.of();
     return new EventContent(createOperation(request, response), accesses, List.of());
+  }
+
+  @Override
+  public boolean isOutsideWrite() {
+    return !calleeRecorded && !head.method().equals("GET");
   }
 
   @Override

@@ -138,6 +138,16 @@ public final class RecordBackend implements Backend {
   }
 
   @Override
+  public void skipOutsideWrite(long startMicros) {
+    buffer.skipOutsideWrite(startMicros);
+  }
+
+  @Override
+  public void declareCallee(String target) {
+    buffer.declareCallee(target);
+  }
+
+  @Override
   public void reportFailure(String library, Throwable failure) {
     if (failure instanceof VirtualMachineError) {
       recording.pauseRecording(Gap.Cause.HOOK_FAILURE);

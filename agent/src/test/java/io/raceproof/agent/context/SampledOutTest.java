@@ -18,6 +18,7 @@ class SampledOutTest implements Backend {
   private final HybridClock clock = HybridClock.createSystemClock();
   private final List<EventKind> skipped = new ArrayList<>();
   private final List<EventKind> built = new ArrayList<>();
+  private final List<Boolean> exemptions = new ArrayList<>();
   private final EventContent content = EventContent.ofRuntimeRecord(Bytes.EMPTY);
   private boolean sampledOut = true;
   private Entry entry;
@@ -63,6 +64,45 @@ class SampledOutTest implements Backend {
     assertThat(built).containsExactly(EventKind.COMMAND);
   }
 
+  @Test
+  void outsideWriteIsExemptOnceItsEndpointBuildsTheEventsThatMayNameItsSecrets() {
+    for (int count = 0; count < 2; count++) {
+      entry = Entry.startRequest(null, "POST /refund", 0, () -> Redactor.DISABLED);
+      finishCommand();
+      finishOutsideWrite();
+      entry.finish(content);
+    }
+
+    assertThat(skipped).containsExactly(EventKind.COMMAND);
+    assertThat(built)
+        .containsExactly(
+            EventKind.CALL, EventKind.ENTRY, EventKind.COMMAND, EventKind.CALL, EventKind.ENTRY);
+    assertThat(exemptions).containsExactly(false, false, false, true, false);
+  }
+
+  private void finishOutsideWrite() {
+    try (Activation ignored = Tracer.activate(entry.getTask())) {
+      Call.begin()
+          .finish(
+              new ContentSource() {
+                @Override
+                public EventContent createContent(Redactor redactor) {
+                  return content;
+                }
+
+                @Override
+                public long estimateBytes() {
+                  return 0;
+                }
+
+                @Override
+                public boolean isOutsideWrite() {
+                  return true;
+                }
+              });
+    }
+  }
+
   private void finishCommand() {
     try (Activation ignored = Tracer.activate(entry.getTask())) {
       Command.begin(0, 1).finish(content);
@@ -91,6 +131,7 @@ class SampledOutTest implements Backend {
 
   @Override
   public void emit(DeferredEvent event) {
+    exemptions.add(event.isExemptFromSampling());
     built.add(event.createEvent().kind());
   }
 

@@ -75,6 +75,7 @@ final class DefectList {
     record GroupKey(
         MissingEvidence.Cause cause,
         WindowDefect.Scope scope,
+        boolean keepsCalls,
         long firstWindowMicros,
         long lastWindowMicros) {}
     Map<GroupKey, List<WindowDefect>> groups = new LinkedHashMap<>();
@@ -84,6 +85,7 @@ final class DefectList {
               new GroupKey(
                   defect.evidence().cause(),
                   defect.scope(),
+                  defect.keepsCalls(),
                   Windows.getStart(defect.startMicros()),
                   Windows.getStart(defect.endMicros())),
               unused -> new ArrayList<>())
@@ -97,6 +99,7 @@ final class DefectList {
         && earlier.evidence().cause() == later.evidence().cause()
         && earlier.evidence().cause() != MissingEvidence.Cause.MISSING_BATCH
         && earlier.evidence().detail().equals(later.evidence().detail())
+        && earlier.keepsCalls() == later.keepsCalls()
         && later.startMicros() >= earlier.startMicros()
         && Windows.getStart(later.startMicros()) - Windows.LENGTH_MICROS <= earlier.endMicros()
         && (later.endMicros() - earlier.startMicros() <= MAX_MERGED_MICROS
@@ -139,6 +142,7 @@ final class DefectList {
         first.scope(),
         ids,
         first.permanent(),
-        otherEmitterIds);
+        otherEmitterIds,
+        first.keepsCalls());
   }
 }

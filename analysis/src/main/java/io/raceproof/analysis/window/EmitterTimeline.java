@@ -105,7 +105,9 @@ final class EmitterTimeline {
               gap.endMicros(),
               gap.allPatterns() ? Scope.ALL : Scope.PATTERNS,
               gap.patternIds(),
-              true));
+              true,
+              Set.of(),
+              gap.keepsCalls()));
     }
     for (UnwatchedOperation operation : receipt.header().unwatched()) {
       String key = operation.library() + " " + operation.description();
@@ -264,7 +266,9 @@ final class EmitterTimeline {
             gap.endMicros(),
             Scope.PATTERNS,
             addServiceId(patternIds),
-            true);
+            true,
+            Set.of(),
+            gap.keepsCalls());
   }
 
   /** Adds the defects of batches that follow {@code seal} and have not arrived. */
@@ -367,9 +371,7 @@ final class EmitterTimeline {
   private void addPatterns(Set<Long> ids) {
     for (Long id : ids) {
       if (DestinationIds.isDestination(id)
-          ? !patternIds.contains(id)
-              && patternIds.stream().filter(DestinationIds::isDestination).count()
-                  < DestinationIds.MAX_COUNT
+          ? !patternIds.contains(id) && DestinationIds.isBelowLimit(patternIds, id)
           : patternIds.size() < ServicePatterns.MAX_PATTERN_COUNT) {
         patternIds.add(id);
       }

@@ -94,7 +94,8 @@ public record WindowView(Coverage coverage, long expiredBeforeMicros) {
               defect.scope(),
               defect.ids(),
               permanent,
-              defect.otherEmitterIds()));
+              defect.otherEmitterIds(),
+              defect.keepsCalls()));
     }
   }
 

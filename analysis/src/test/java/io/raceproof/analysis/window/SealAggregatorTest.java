@@ -104,6 +104,24 @@ class SealAggregatorTest {
   }
 
   @Test
+  void gapThatMayOmitCallsIsNotMergedIntoOneThatKeepsThem() {
+    for (int sequence = 4; sequence < 6; sequence++) {
+      long micros = (100 + sequence) * SECOND;
+      Gap gap =
+          new Gap(Gap.Cause.SAMPLED_OUT, micros, micros + SECOND, 1, Set.of(), true, sequence == 4);
+      seals.addReceipt(
+          createReceipt(sequence, new Seal(micros + SECOND, List.of(), false), List.of(gap)));
+    }
+    addBatches(0, 9);
+    seals.confirmRoster(110 * SECOND);
+
+    assertThat(seals.snapshotCoverage(100 * SECOND, 110 * SECOND).get().defects())
+        .filteredOn(defect -> defect.evidence().cause() == Cause.GAP)
+        .extracting(defect -> defect.keepsCalls())
+        .containsExactly(true, false);
+  }
+
+  @Test
   void gapWithUnknownPatternsAffectsThoseOfItsService() {
     Gap gap = new Gap(Gap.Cause.HOOK_FAILURE, 104 * SECOND, 104 * SECOND + 10, 0, Set.of(), true);
     seals.addReceipt(createReceipt(4, new Seal(105 * SECOND, List.of(), false), List.of(gap)));

@@ -11,6 +11,7 @@ import io.raceproof.protocol.cluster.ClusterMap;
 import io.raceproof.protocol.cluster.Member;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.DestinationIds;
+import io.raceproof.protocol.event.LinkIds;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -74,7 +75,7 @@ final class ChunkWriter {
 
   /**
    * Adds the accesses whose partitions have moved after {@code shuffledEpoch}, and returns the
-   * patterns of all accesses and consumed destinations. A malformed batch throws and adds nothing.
+   * patterns of all accesses, destinations and callees. A malformed batch throws and adds nothing.
    */
   Set<Long> addBatch(Batch batch, long shuffledEpoch, long receivedMicros) {
     List<AccessSite> sites = batch.sections().sites();
@@ -87,6 +88,8 @@ final class ChunkWriter {
     for (long id : batch.sections().messageIds()) {
       if (DestinationIds.isDestination(id)) {
         patternIds.add(id);
+      } else if (LinkIds.isCalleeId(id)) {
+        patternIds.add(DestinationIds.fromCallee(id));
       }
     }
     for (ChunkBuffer buffer : buffers) {

@@ -5,12 +5,12 @@ import io.raceproof.controller.state.EpochMicros;
 import io.raceproof.controller.state.KeptCandidate;
 import io.raceproof.controller.state.LaterCallTable;
 import io.raceproof.controller.state.Recheck;
-import io.raceproof.controller.state.Roster;
 import io.raceproof.controller.state.SignatureHistory;
 import io.raceproof.controller.state.StateCommand;
 import io.raceproof.protocol.cluster.EmitterProgress;
 import io.raceproof.protocol.cluster.LaterCalls;
 import io.raceproof.protocol.cluster.RosterEntry;
+import io.raceproof.protocol.cluster.ServiceLoss;
 import io.raceproof.protocol.cluster.WindowDefect;
 import io.raceproof.protocol.codec.FormatException;
 import io.raceproof.protocol.config.Configuration;
@@ -55,8 +55,8 @@ public final class LaterCallService {
   /** Well below the 52 s for which a collector's status lists a defect. */
   private static final long LOSS_INTERVAL_MICROS = 10_000_000;
 
-  /** A service that lost events this long before a race, up to thrice that, does so regularly. */
-  private static final long RECURRING_LOSS_MICROS = 300_000_000;
+  /** A call may precede the end of its witness by this much. */
+  private static final long MAX_RACE_MICROS = 120_000_000;
 
   private static final int MAX_DROP_COUNT = 256;
 
@@ -79,11 +79,10 @@ public final class LaterCallService {
      * Searches for the calls within {@code max_staleness}.
      *
      * @param complete whether no further batch of that time is awaited
-     * @param lossyServices those whose events of that time are partly lost. The results have a gap
-     *     if one of them calls an effect's target
+     * @param losses those that may hide such a call give its result a gap
      */
     List<LaterCalls> searchCalls(
-        Candidate candidate, List<LaterCalls> known, boolean complete, Set<String> lossyServices)
+        Candidate candidate, List<LaterCalls> known, boolean complete, List<ServiceLoss> losses)
         throws IOException;
   }
 
@@ -91,7 +90,7 @@ public final class LaterCallService {
       LaterCallTable.Search search,
       List<LaterCalls> known,
       boolean complete,
-      Set<String> lossyServices) {}
+      List<ServiceLoss> losses) {}
 
   LaterCallService(
       StateAccess access, CoverageTracker coverage, Supplier<Configuration> configuration) {
@@ -135,11 +134,7 @@ public final class LaterCallService {
     byte[] content = access.readBlob(due.search.candidate());
     try {
       Candidate candidate = CompressedJson.decodeValue(content, Candidate.class);
-      List<LaterCalls> results =
-          searcher.searchCalls(candidate, due.known, due.complete, due.lossyServices);
-      return access.callLocked(state -> mayHideCall(state.getRoster(), due, candidate))
-          ? results.stream().map(LaterCalls::withGap).toList()
-          : results;
+      return searcher.searchCalls(candidate, due.known, due.complete, due.losses);
     } catch (FormatException malformed) {
       LOG.warn(
           "Cannot search the later calls of {}: {}",
@@ -177,21 +172,25 @@ public final class LaterCallService {
                   && arrivals.coversRange(search.endMicros(), lastCallMicros));
       if (periodic || complete || search.searchedMicros() < deadlineMicros) {
         readLosses(state, stalenessMicros, nowMicros);
-        Set<String> lossyServices =
-            new TreeSet<>(losses.listLossyServices(search.endMicros(), lastCallMicros));
+        Set<String> silentServices = new TreeSet<>();
         if (expired) {
           arrivals.outstandingBatches.stream()
               .filter(defect -> defect.overlapsRange(search.endMicros(), lastCallMicros))
               .forEach(
                   defect ->
-                      lossyServices.addAll(EventLosses.listServices(defect, state.getRoster())));
+                      silentServices.addAll(EventLosses.listServices(defect, state.getRoster())));
         }
         return Optional.of(
             new DueSearch(
                 search,
                 state.getLaterCalls().getResults(search.occurrenceId()),
                 complete,
-                lossyServices));
+                losses.listLosses(
+                    search.endMicros() - MAX_RACE_MICROS,
+                    lastCallMicros,
+                    silentServices,
+                    state.getRoster(),
+                    configuration.get())));
       }
     }
     return Optional.empty();
@@ -204,24 +203,6 @@ public final class LaterCallService {
         state.getRoster(),
         nowMicros - stalenessMicros - 2 * MAX_WAIT_MICROS,
         nowMicros);
-  }
-
-  /**
-   * Any service may make its first call to the target in its gap. But one that loses events
-   * regularly would then prevent every report, so it counts only if it shares the contested key.
-   */
-  private boolean mayHideCall(Roster roster, DueSearch due, Candidate candidate) {
-    long patternId = candidate.witness().signature().patternId();
-    List<String> regularServices =
-        losses.listLossyServices(
-            due.search.endMicros() - 3 * RECURRING_LOSS_MICROS,
-            due.search.endMicros() - RECURRING_LOSS_MICROS);
-    return due.lossyServices.stream()
-        .anyMatch(
-            service ->
-                !regularServices.contains(service)
-                    || roster.mayAccessAnyPattern(service)
-                    || roster.getPatternIds(service).contains(patternId));
   }
 
   /** Whether the candidate may still be replayed. */

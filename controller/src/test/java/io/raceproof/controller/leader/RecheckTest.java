@@ -24,6 +24,8 @@ import io.raceproof.protocol.cluster.Role;
 import io.raceproof.protocol.cluster.ServicePatterns;
 import io.raceproof.protocol.cluster.WindowDefect;
 import io.raceproof.protocol.codec.FormatException;
+import io.raceproof.protocol.event.DestinationIds;
+import io.raceproof.protocol.event.LinkIds;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.finding.Assessment;
@@ -105,7 +107,7 @@ class RecheckTest {
         List.of(new LaterCalls(1, 0, List.of("POST /refunds"), 0, false, true));
     List<Instant> searchTimes = new ArrayList<>();
     leader.searcher =
-        (candidate, known, complete, lossyServices) -> {
+        (candidate, known, complete, losses) -> {
           searchTimes.add(leader.now);
           return found;
         };
@@ -122,7 +124,7 @@ class RecheckTest {
   @Test
   void queuedWorkflowGetsItsLaterCallsToo() throws IOException {
     List<LaterCalls> found = List.of(new LaterCalls(1, 0, List.of(), 0, false, true));
-    leader.searcher = (candidate, known, complete, lossyServices) -> found;
+    leader.searcher = (candidate, known, complete, losses) -> found;
     Witness base = Samples.createAnomalyAt(1, leader.now);
     leader.submitWitness(
         new Witness(
@@ -142,7 +144,7 @@ class RecheckTest {
   @Test
   void secondReplayWaitsForTheBatchesOfASilentEmitter() throws IOException {
     leader.searcher =
-        (candidate, known, complete, lossyServices) ->
+        (candidate, known, complete, losses) ->
             List.of(new LaterCalls(1, 0, List.of(), 0, false, complete));
     Origin refunder = new Origin(7, "refunder", "refunder-0", "build-1");
     leader.submitCommand(
@@ -162,18 +164,32 @@ class RecheckTest {
 
   @ParameterizedTest
   @CsvSource({
-    "false, 10, 11, ANOMALY",
-    "true, -10, -9, CONFIRMED",
-    "true, -400, 11, ANOMALY",
-    "false, -400, 11, CONFIRMED"
+    "true, 10, 11, false, ANOMALY",
+    "true, -10, -9, false, CONFIRMED",
+    "true, -400, 11, false, ANOMALY",
+    "true, 10, 11, true, CONFIRMED",
+    "false, 10, 11, false, CONFIRMED"
   })
-  void gapLeavesTheRefundUnknownUnlessAnUnrelatedServiceAlwaysHasOne(
-      boolean sharesKey, int fromSecond, int toSecond, FindingState expectedState)
+  void gapLeavesTheRefundUnknownOnlyIfItMayHideACallToTheProvider(
+      boolean callsProvider,
+      int fromSecond,
+      int toSecond,
+      boolean keepsCalls,
+      FindingState expectedState)
       throws IOException {
+    Instant raceAt = leader.now;
     leader.searcher =
-        (candidate, known, complete, lossyServices) ->
-            List.of(new LaterCalls(1, 0, List.of(), 0, false, true));
-    long patternId = createAnomaly(sharesKey ? 1 : 2).signature().patternId();
+        (candidate, known, complete, losses) -> {
+          boolean hasGap =
+              losses.stream()
+                  .anyMatch(
+                      loss ->
+                          loss.lastCallMicros() >= EpochMicros.of(raceAt)
+                              && loss.mayCallTarget("provider:443", Set.of()));
+          return List.of(new LaterCalls(1, 0, List.of(), 0, hasGap, true));
+        };
+    long calleeId =
+        DestinationIds.fromCallee(LinkIds.hashTarget(callsProvider ? "provider:443" : "mail:443"));
     leader.submitCommand(
         new StateCommand.UpdateRoster(
                 List.of(
@@ -181,9 +197,8 @@ class RecheckTest {
                         new Origin(7, "refunder", "refunder-0", "build-1"), 0, "")),
                 List.of(),
                 List.of(),
-                List.of(new ServicePatterns("refunder", Set.of(patternId))))
+                List.of(new ServicePatterns("refunder", Set.of(99L, calleeId))))
             .encode());
-    Instant raceAt = leader.now;
     replayNewWitness(PROVEN);
     // The collector stops listing the gap before the search is due.
     for (int second = 0; second < 70; second++) {
@@ -197,7 +212,9 @@ class RecheckTest {
                       EpochMicros.of(raceAt.plusSeconds(toSecond)),
                       WindowDefect.Scope.PATTERNS,
                       Set.of(),
-                      true)));
+                      true,
+                      Set.of(),
+                      keepsCalls)));
       leader.advanceSeconds(1);
     }
 
@@ -249,7 +266,7 @@ class RecheckTest {
   @Test
   void recheckRunsOnTheDeployedBuildAndFindsARefundWithoutAReplay() throws IOException {
     leader.searcher =
-        (candidate, known, complete, lossyServices) ->
+        (candidate, known, complete, losses) ->
             List.of(
                 new LaterCalls(1, 0, List.of(), 0, false, false),
                 new LaterCalls(2, 0, List.of("POST /refunds"), 0, false, false));
@@ -293,7 +310,7 @@ class RecheckTest {
   void repeatedCallWithoutAnAnomalyAndAJobFromFormat4GetTheirSearch(
       boolean hasFormat5, Anomaly anomaly) throws IOException {
     List<LaterCalls> found = List.of(new LaterCalls(1, 0, List.of(), 0, false, true));
-    leader.searcher = (candidate, known, complete, lossyServices) -> found;
+    leader.searcher = (candidate, known, complete, losses) -> found;
     leader.state.resetState();
     leader.submitCommand(new StateCommand.UpgradeFormat(hasFormat5 ? 5 : 4, 0).encode());
     submitRepeatedCall(anomaly);
@@ -306,7 +323,7 @@ class RecheckTest {
   void anomalyIsSearchedBeforeAnEarlierCandidateThatOnlyRepeatsACall() throws IOException {
     List<Anomaly> searched = new ArrayList<>();
     leader.searcher =
-        (candidate, known, complete, lossyServices) -> {
+        (candidate, known, complete, losses) -> {
           searched.add(candidate.witness().anomaly());
           return List.of();
         };
@@ -322,7 +339,7 @@ class RecheckTest {
   @Test
   void searchOfAMalformedCandidateIsNotRepeated() throws IOException {
     leader.searcher =
-        (candidate, known, complete, lossyServices) -> {
+        (candidate, known, complete, losses) -> {
           throw new FormatException("truncated input");
         };
     submitRepeatedCall(Anomaly.OVERWRITTEN_READ);

@@ -2,10 +2,20 @@ package io.raceproof.protocol.batch;
 
 import io.raceproof.protocol.codec.ByteReader;
 import io.raceproof.protocol.codec.ByteWriter;
+import io.raceproof.protocol.event.DestinationIds;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 
 /** The binary form of a {@link BatchHeader}. */
 public final class BatchHeaderCodec {
+  /**
+   * Stands for {@link Gap#keepsCalls} among a gap's patterns. Earlier releases take it for a
+   * destination to which nobody publishes.
+   */
+  private static final long KEEPS_CALLS_ID = DestinationIds.fromHash(0xff_feff);
+
   private BatchHeaderCodec() {}
 
   public static void writeHeader(ByteWriter writer, BatchHeader header) {
@@ -30,7 +40,11 @@ public final class BatchHeaderCodec {
           writer.writeVarLong(gap.startMicros());
           writer.writeVarLong(gap.endMicros());
           writer.writeVarLong(gap.eventCount());
-          writer.writeList(gap.patternIds().stream().sorted().toList(), writer::writeLong);
+          List<Long> ids = new ArrayList<>(gap.patternIds());
+          if (gap.keepsCalls()) {
+            ids.add(KEEPS_CALLS_ID);
+          }
+          writer.writeList(ids.stream().sorted().toList(), writer::writeLong);
           writer.writeBoolean(gap.allPatterns());
         });
     EmitterLedger ledger = header.ledger();
@@ -61,15 +75,7 @@ public final class BatchHeaderCodec {
         reader.readVarLong(),
         reader.readVarLong(),
         readSeal(reader),
-        reader.readList(
-            () ->
-                new Gap(
-                    reader.readEnum(Gap.Cause.values()),
-                    reader.readVarLong(),
-                    reader.readVarLong(),
-                    reader.readVarLong(),
-                    Set.copyOf(reader.readList(reader::readLong)),
-                    reader.readBoolean())),
+        reader.readList(() -> readGap(reader)),
         new EmitterLedger(
             reader.readVarLong(),
             reader.readVarLong(),
@@ -92,5 +98,22 @@ public final class BatchHeaderCodec {
                 new Seal.InFlightAccess(
                     reader.readLong(), sealMicros - reader.readSignedVarLong())),
         reader.readBoolean());
+  }
+
+  private static Gap readGap(ByteReader reader) {
+    Gap.Cause cause = reader.readEnum(Gap.Cause.values());
+    long startMicros = reader.readVarLong();
+    long endMicros = reader.readVarLong();
+    long eventCount = reader.readVarLong();
+    Set<Long> ids = new HashSet<>(reader.readList(reader::readLong));
+    boolean keepsCalls = ids.remove(KEEPS_CALLS_ID);
+    return new Gap(
+        cause,
+        startMicros,
+        endMicros,
+        eventCount,
+        Set.copyOf(ids),
+        reader.readBoolean(),
+        keepsCalls);
   }
 }

@@ -7,7 +7,7 @@ import java.util.stream.Collectors;
 
 /**
  * Key patterns that {@code service} has accessed, which the silence of its emitters affects, and
- * the {@link DestinationIds} that it has consumed.
+ * the {@link DestinationIds} that it has consumed or called.
  */
 public record ServicePatterns(String service, Set<Long> patternIds) {
   /**
@@ -39,6 +39,8 @@ public record ServicePatterns(String service, Set<Long> patternIds) {
   public ServicePatterns selectDestinations() {
     return new ServicePatterns(
         service,
-        patternIds.stream().filter(DestinationIds::isDestination).collect(Collectors.toSet()));
+        patternIds.stream()
+            .filter(id -> DestinationIds.isDestination(id) && !DestinationIds.isCallee(id))
+            .collect(Collectors.toSet()));
   }
 }

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
  * @param ids pattern ids or key hashes, according to {@code scope}
  * @param permanent false if a batch that arrives before the window's deadline removes the defect
  * @param otherEmitterIds emitters with the same defect besides the one that {@code evidence} names
+ * @param keepsCalls whether the emitters have declared that no call to a third party is missing
  */
 public record WindowDefect(
     MissingEvidence evidence,
@@ -20,7 +21,27 @@ public record WindowDefect(
     Scope scope,
     Set<Long> ids,
     boolean permanent,
-    Set<Long> otherEmitterIds) {
+    Set<Long> otherEmitterIds,
+    boolean keepsCalls) {
+  public WindowDefect(
+      MissingEvidence evidence,
+      long startMicros,
+      long endMicros,
+      Scope scope,
+      Set<Long> ids,
+      boolean permanent,
+      Set<Long> otherEmitterIds) {
+    this(
+        evidence,
+        startMicros,
+        endMicros,
+        scope,
+        ids,
+        permanent,
+        otherEmitterIds,
+        /* keepsCalls= */ false);
+  }
+
   public WindowDefect(
       MissingEvidence evidence,
       long startMicros,

@@ -44,8 +44,24 @@ public final class LinkIds {
     }
   }
 
+  /** Whether {@code event} is an HTTP call, other than GET, that no agent answered. */
+  public static boolean isOutsideWrite(Event event) {
+    return event.kind() == EventKind.CALL
+        && findUnansweredRequest(event, RecordedRequest::decodeWithoutContent)
+            .filter(request -> !request.method().equals("GET"))
+            .isPresent();
+  }
+
   public static long hashCallee(Event call) {
-    return Hashing.hashText(call.operation().target()) & CALLEE_MASK;
+    return hashTarget(call.operation().target());
+  }
+
+  public static long hashTarget(String target) {
+    return Hashing.hashText(target) & CALLEE_MASK;
+  }
+
+  public static boolean isCalleeId(long id) {
+    return (id & ~CALLEE_MASK) == 0;
   }
 
   /** Hashes the last path segment with a digit, or else the last one. A proxy keeps both. */

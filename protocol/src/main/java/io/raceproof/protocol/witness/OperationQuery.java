@@ -44,7 +44,7 @@ public record OperationQuery(
 
   /**
    * As {@link #ALL_WRITERS}. The target hash has the hash of a service's name in its high bits, and
-   * that of a request's id or of a call's target in the others.
+   * that of a request's id in the others.
    */
   private static final long SERVICE_EXCHANGES = 5;
 
@@ -100,11 +100,6 @@ public record OperationQuery(
         SERVICE_EXCHANGES, hashService(service) | hashId(id), fromMicros, null);
   }
 
-  /** Selects the calls by {@code service} to the target of {@code effect}, other than GET. */
-  public static OperationQuery ofCallsToTarget(String service, Event effect) {
-    return new OperationQuery(SERVICE_EXCHANGES, hashService(service) | hashTarget(effect));
-  }
-
   /** Whether this query needs every batch of the emitters that {@link #matchesService}. */
   public boolean coversService() {
     return emitterId == SERVICE_EXCHANGES;
@@ -129,22 +124,12 @@ public record OperationQuery(
         .anyMatch(word -> hashId(word.group()) == (targetHash & ~LinkIds.CALLEE_MASK));
   }
 
-  private boolean callsTarget(Event event) {
-    return event.kind() == EventKind.CALL
-        && hashTarget(event) == (targetHash & ~LinkIds.CALLEE_MASK)
-        && findRequestUnlessGet(event).isPresent();
-  }
-
   private static Optional<RecordedRequest> findRequestUnlessGet(Event exchange) {
     return LinkIds.findRequest(exchange).filter(request -> !request.method().equals("GET"));
   }
 
   private static long hashService(String service) {
     return Hashing.mixBits(Hashing.hashText(service)) & LinkIds.CALLEE_MASK;
-  }
-
-  private static long hashTarget(Event call) {
-    return hashId("target " + call.operation().target());
   }
 
   private static long hashId(String id) {
@@ -188,8 +173,7 @@ public record OperationQuery(
           && carriesId(event);
     }
     if (emitterId == SERVICE_EXCHANGES) {
-      return matchesService(event.origin())
-          && (event.kind() == EventKind.ENTRY ? carriesId(event) : callsTarget(event));
+      return matchesService(event.origin()) && event.kind() == EventKind.ENTRY && carriesId(event);
     }
     if (event.operation().completion() != Completion.REPLIED) {
       return false;

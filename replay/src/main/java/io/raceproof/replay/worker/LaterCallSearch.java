@@ -2,11 +2,14 @@ package io.raceproof.replay.worker;
 
 import io.raceproof.protocol.cluster.LaterCalls;
 import io.raceproof.protocol.cluster.OperationSource;
+import io.raceproof.protocol.cluster.ServiceLoss;
 import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.config.Dependency;
+import io.raceproof.protocol.event.DestinationIds;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.event.LinkIds;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.witness.Candidate;
@@ -15,10 +18,10 @@ import io.raceproof.replay.plan.Events;
 import io.raceproof.replay.plan.OutsideCauses;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
@@ -37,9 +40,6 @@ public record LaterCallSearch(
 
   private static final int MAX_PAGE_COUNT = 8;
 
-  /** Each service costs a lookup. If more have omitted events, one is assumed to be a caller. */
-  private static final int MAX_SERVICE_COUNT = 16;
-
   /** Lists the outside calls that a replay may find to be duplicates of each other. */
   public List<Event> listPossibleDuplicates() {
     List<Event> calls =
@@ -57,30 +57,13 @@ public record LaterCallSearch(
   }
 
   /**
-   * Whether the logs show that one of {@code services} calls the target of a possible duplicate.
-   */
-  public boolean hasCaller(Collection<String> services) throws IOException {
-    if (services.size() > MAX_SERVICE_COUNT) {
-      return true;
-    }
-    Set<OperationQuery> queries = new LinkedHashSet<>();
-    for (Event call : listPossibleDuplicates()) {
-      services.forEach(service -> queries.add(OperationQuery.ofCallsToTarget(service, call)));
-    }
-    for (OperationQuery query : queries) {
-      if (!operations.findOperations(query, operations.readLogRange().nowMicros()).isEmpty()) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /**
    * Returns one result for each of {@code calls}.
    *
    * @param complete whether every batch up to the end of {@code max_staleness} has arrived
+   * @param losses of that time
    */
-  public List<LaterCalls> searchCalls(List<Event> calls, List<LaterCalls> known, boolean complete)
+  public List<LaterCalls> searchCalls(
+      List<Event> calls, List<LaterCalls> known, boolean complete, List<ServiceLoss> losses)
       throws IOException {
     List<LaterCalls> results = new ArrayList<>();
     for (Event call : calls) {
@@ -98,9 +81,57 @@ public record LaterCallSearch(
                       startMicros,
                       false,
                       false));
-      results.add(previous.complete() ? previous : continueSearch(call, previous, complete));
+      LaterCalls result = previous.complete() ? previous : continueSearch(call, previous, complete);
+      results.add(mayHideOffset(losses, call) ? result.withGap() : result);
     }
     return results;
+  }
+
+  /** An instrumented callee records the offset itself. Otherwise only its caller does. */
+  private boolean mayHideOffset(List<ServiceLoss> losses, Event call) {
+    if (losses.isEmpty()) {
+      return false;
+    }
+    long repliedMicros = call.position().endMicros();
+    String callee = findCallee(call).orElse(null);
+    if (callee != null) {
+      return losses.stream()
+          .anyMatch(
+              loss -> loss.service().equals(callee) && loss.lastEventMicros() >= repliedMicros);
+    }
+    Set<Long> dataIds = listDataIds(call);
+    return losses.stream()
+        .filter(loss -> loss.lastCallMicros() >= repliedMicros)
+        .anyMatch(
+            loss ->
+                loss.service().equals(call.origin().service())
+                    || loss.mayCallTarget(call.operation().target(), dataIds));
+  }
+
+  /**
+   * Lists the contested pattern, and those patterns and destinations that got an id of the reply.
+   */
+  private Set<Long> listDataIds(Event call) {
+    List<String> replyIds = OutsideCauses.listReplyIds(call);
+    Set<Long> dataIds = new HashSet<>(Set.of(candidate.witness().signature().patternId()));
+    candidate.findTrace(call.position().traceId()).stream()
+        .flatMap(trace -> trace.events().stream())
+        .filter(event -> replyIds.stream().anyMatch(event.operation().request().toUtf8()::contains))
+        .flatMap(event -> event.accesses().stream())
+        .map(access -> access.resource().key())
+        .forEach(
+            key ->
+                dataIds.addAll(
+                    List.of(KeyPattern.hashPattern(key), DestinationIds.hashDestination(key))));
+    return dataIds;
+  }
+
+  private Optional<String> findCallee(Event call) {
+    return candidate
+        .findTrace(call.position().traceId())
+        .flatMap(trace -> trace.findEvent(call.getPath().appendStep(0)))
+        .filter(entry -> entry.kind() == EventKind.ENTRY)
+        .map(entry -> entry.origin().service());
   }
 
   private LaterCalls continueSearch(Event call, LaterCalls previous, boolean complete)
@@ -144,14 +175,10 @@ public record LaterCallSearch(
 
   private List<OperationQuery> listQueries(Event call, String id) {
     Stream<OperationQuery> atCallee =
-        candidate
-            .findTrace(call.position().traceId())
-            .flatMap(trace -> trace.findEvent(call.getPath().appendStep(0)))
-            .filter(entry -> entry.kind() == EventKind.ENTRY)
+        findCallee(call)
             .map(
-                entry ->
-                    OperationQuery.ofRequestsWithId(
-                        entry.origin().service(), id, call.position().startMicros()))
+                service ->
+                    OperationQuery.ofRequestsWithId(service, id, call.position().startMicros()))
             .stream();
     return Stream.concat(Stream.of(OperationQuery.ofCallsWithId(call, id)), atCallee).toList();
   }

@@ -33,7 +33,7 @@ record OffsettingCalls(
     }
     List<LaterCalls> found =
         new LaterCallSearch(operations, candidate, certificate.declarations())
-            .searchCalls(effects, known, /* complete= */ false);
+            .searchCalls(effects, known, /* complete= */ false, List.of());
     Optional<String> offset = LaterCalls.findOffsettingRoute(found);
     if (offset.isPresent()) {
       return assessment.markOffset(LaterCalls.describeOffset(offset.get()));

@@ -7,10 +7,14 @@ import io.raceproof.protocol.cluster.ExampleSource;
 import io.raceproof.protocol.cluster.LaterCalls;
 import io.raceproof.protocol.cluster.LogRange;
 import io.raceproof.protocol.cluster.PackedCandidate;
+import io.raceproof.protocol.cluster.ServiceLoss;
 import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.config.Dependency;
 import io.raceproof.protocol.config.Glob;
+import io.raceproof.protocol.event.DestinationIds;
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.KeyPattern;
+import io.raceproof.protocol.event.LinkIds;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.finding.Assessment;
@@ -38,6 +42,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -210,15 +215,48 @@ class WitnessLookupTest {
     assertThat(proveCandidate().unwitnessedReason()).contains("POST outside:80/v1/refunds");
   }
 
-  @Test
-  void serviceIsACallerOnlyIfTheLogsHaveItsCallToTheTarget() throws IOException {
-    addLoggedCall("/v1/refunds?charge=ch_7", 1);
-    var search =
-        new LaterCallSearch(
-            collectors, TraceBuilder.createCandidate(first, second), createDeclarations());
+  @ParameterizedTest
+  @CsvSource({
+    "search, mail:443, '', 300, false",
+    "search, outside:80, '', 300, true",
+    "search, outside:80, '', 150, false",
+    "search, mail:443, http://outside/v1, 300, true",
+    "shop, mail:443, '', 300, true"
+  })
+  void lossIsAGapOnlyAfterTheChargeInAServiceThatMayCallTheProvider(
+      String service, String calledTarget, String setting, long lossMicros, boolean expected)
+      throws IOException {
+    Set<Long> ids = Set.of(99L, DestinationIds.fromCallee(LinkIds.hashTarget(calledTarget)));
 
-    assertThat(search.hasCaller(List.of("search"))).isFalse();
-    assertThat(search.hasCaller(List.of("search", "shop"))).isTrue();
+    assertThat(hasGap(new ServiceLoss(service, lossMicros, lossMicros, ids, List.of(setting))))
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void lossIsAGapIfTheServiceIsUnknownOrSharesAKeyThatGotTheChargesId() throws IOException {
+    first.addRedis(300, "SET receipt:7 ch_1001 -> OK");
+    Set<Long> sharedIds = Set.of(KeyPattern.hashPattern("receipt:8"));
+
+    assertThat(hasGap(new ServiceLoss("audit", 300, 300, Set.of(), List.of()))).isTrue();
+    assertThat(hasGap(new ServiceLoss("audit", 300, 300, sharedIds, List.of()))).isTrue();
+  }
+
+  @Test
+  void lossThatKeepsCallsIsAGapOnlyInAWatchedCallee() throws IOException {
+    assertThat(hasGap(new ServiceLoss("shop", 300, Long.MIN_VALUE, Set.of(), List.of()))).isFalse();
+
+    dependencies =
+        List.of(
+            new Dependency(
+                new Glob("POST"),
+                new Glob("*/v1/charges"),
+                Dependency.Kind.EFFECT,
+                Dependency.IdempotencyKey.DEFAULT,
+                false));
+    first.addCallee("ledger", new TraceBuilder(11, 110, 190));
+    second.addCallee("ledger", new TraceBuilder(12, 110, 190));
+    assertThat(hasGap(new ServiceLoss("ledger", 300, Long.MIN_VALUE, Set.of(), List.of())))
+        .isTrue();
   }
 
   @ParameterizedTest
@@ -246,7 +284,18 @@ class WitnessLookupTest {
     var search =
         new LaterCallSearch(
             collectors, TraceBuilder.createCandidate(first, second), createDeclarations());
-    known = search.searchCalls(search.listPossibleDuplicates(), known, complete);
+    known = search.searchCalls(search.listPossibleDuplicates(), known, complete, List.of());
+  }
+
+  private boolean hasGap(ServiceLoss loss) throws IOException {
+    var search =
+        new LaterCallSearch(
+            collectors, TraceBuilder.createCandidate(first, second), createDeclarations());
+    return search
+        .searchCalls(
+            search.listPossibleDuplicates(), List.of(), /* complete= */ true, List.of(loss))
+        .stream()
+        .anyMatch(LaterCalls::hasGap);
   }
 
   private long getDeletedThroughMicros() {

@@ -14,7 +14,6 @@ import io.raceproof.protocol.cluster.CandidateSink;
 import io.raceproof.protocol.cluster.CollectorRegistry;
 import io.raceproof.protocol.cluster.ControllerGroup;
 import io.raceproof.protocol.cluster.EmitterRoster;
-import io.raceproof.protocol.cluster.LaterCalls;
 import io.raceproof.protocol.cluster.Member;
 import io.raceproof.protocol.cluster.NodeRegistry;
 import io.raceproof.protocol.cluster.OperationSource;
@@ -48,7 +47,6 @@ import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -204,15 +202,11 @@ public final class Node implements AutoCloseable {
 
   private void startLaterCallSearch(Controller controller, OperationSource collectors) {
     LaterCallService.Searcher searcher =
-        (candidate, known, complete, lossyServices) -> {
+        (candidate, known, complete, losses) -> {
           var search =
               new LaterCallSearch(
                   collectors, candidate, configuration.getConfiguration().declarations());
-          List<LaterCalls> results =
-              search.searchCalls(search.listPossibleDuplicates(), known, complete);
-          return search.hasCaller(lossyServices)
-              ? results.stream().map(LaterCalls::withGap).toList()
-              : results;
+          return search.searchCalls(search.listPossibleDuplicates(), known, complete, losses);
         };
     components.push(
         PeriodicTask.start(
