@@ -194,7 +194,7 @@ class Shop:
             "java", "-Xmx192m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", f"-javaagent:{self.agent}", f"-Duser.home={self.directory}",
             f"-Draceproof.service={service}", f"-Draceproof.instance={name}",
             "-Draceproof.collectors=" + ",".join(f"{PROXY_HOST}:{self.api_ports[other] + 10}" for other in order), "-jar", self.jar],
-            **self.create_service_environment(offset), **self.instance_variables.get(name, {}))
+            **(self.create_service_environment(offset) | self.instance_variables.get(name, {})))
         if wait_until(lambda: send_request(self.base_port + offset, "POST", "/price/1", "1")[0] == 200, 90):
             self.serving.add(name)
 

@@ -5,6 +5,7 @@ import io.raceproof.protocol.event.LinkIds;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * A service of which some events between a race and the end of its {@code max_staleness} will never
@@ -21,6 +22,7 @@ public record ServiceLoss(
     long lastCallMicros,
     Set<Long> patternIds,
     List<String> settings) {
+  private static final Pattern LOOPBACK_HOST = Pattern.compile("localhost|127(\\.\\d+){3}|\\[::1]");
 
   /**
    * Whether the service has called {@code target}, is configured with it, or shares one of {@code
@@ -28,12 +30,18 @@ public record ServiceLoss(
    */
   public boolean mayCallTarget(String target, Set<Long> dataIds) {
     long calleeId = DestinationIds.fromCallee(LinkIds.hashTarget(target));
-    // A URL omits a default port.
-    String address = target.replaceFirst(":(80|443)$", "");
     return patternIds.contains(calleeId)
         || !DestinationIds.isBelowLimit(patternIds, calleeId)
         || ServicePatterns.mayAccessAny(patternIds)
         || !Collections.disjoint(dataIds, patternIds)
-        || settings.stream().anyMatch(setting -> setting.contains(address));
+        || settings.stream().anyMatch(compileAddress(target).asPredicate());
+  }
+
+  /** Settings may give host and port separately. Only its port identifies a local server. */
+  private static Pattern compileAddress(String target) {
+    int portIndex = target.lastIndexOf(':');
+    String host = portIndex < 0 ? target : target.substring(0, portIndex);
+    String name = LOOPBACK_HOST.matcher(host).matches() ? target.substring(portIndex + 1) : host;
+    return Pattern.compile("(?<![\\w.-])" + Pattern.quote(name) + "(?![\\w.-])");
   }
 }

@@ -221,6 +221,7 @@ class WitnessLookupTest {
     "search, outside:80, '', 300, true",
     "search, outside:80, '', 150, false",
     "search, mail:443, http://outside/v1, 300, true",
+    "search, mail:443, http://outside.example/v1, 300, false",
     "shop, mail:443, '', 300, true"
   })
   void lossIsAGapOnlyAfterTheChargeInAServiceThatMayCallTheProvider(
