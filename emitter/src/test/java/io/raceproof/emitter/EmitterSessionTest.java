@@ -86,7 +86,8 @@ class EmitterSessionTest {
       if (event.isOutline()) {
         outlineIds.add(event.getId());
       }
-      eventCount += event.isOutline() || !outlineIds.remove(event.getId()) ? 1 : 0;
+      eventCount +=
+          event.isOutline() || !outlineIds.remove(event.getId()) ? event.kind().eventCount() : 0;
     }
     assertThat(eventCount).isEqualTo(session.getLedger().acknowledged());
   }
