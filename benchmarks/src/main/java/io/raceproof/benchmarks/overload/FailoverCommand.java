@@ -25,7 +25,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "failover",
     sortOptions = false,
-    description = "Injects six faults under a constant load, and times the recovery from each.")
+    description = "Injects faults under a constant load, and times the recovery from each.")
 public final class FailoverCommand implements Callable<Integer> {
   private static final int MIN_COLLECTOR_COUNT = 2 * ZonedCluster.ZONE_COUNT;
   private static final Duration SETTLE_TIMEOUT = Duration.ofSeconds(45);
@@ -67,6 +67,13 @@ public final class FailoverCommand implements Callable<Integer> {
       paramLabel = "N",
       description = "Events per second and emitter. Default: ${DEFAULT-VALUE}.")
   long emitterRate = 800;
+
+  @Option(
+      names = "--classes",
+      paramLabel = "N",
+      description =
+          "Harmless classes that recur, and wait for a replay. Default: ${DEFAULT-VALUE}.")
+  int classCount = 30_000;
 
   @Option(names = "--warm-up-seconds", paramLabel = "S", description = "Default: ${DEFAULT-VALUE}.")
   int warmUpSeconds = 110;
@@ -126,7 +133,13 @@ public final class FailoverCommand implements Callable<Integer> {
     InetSocketAddress localAddress = new InetSocketAddress(VirtualNetwork.getGatewayAddress(0), 0);
     try (SessionFleet fleet = new SessionFleet(client, traffic, getRate(), localAddress);
         PlantedConflicts conflicts = new PlantedConflicts(client, /* maxLeaseCount= */ 2);
-        LedgerChecker ledger = new LedgerChecker(client, fleet, conflicts, /* exclusive= */ true)) {
+        HarmlessConflicts harmless = new HarmlessConflicts(client, classCount);
+        LedgerChecker ledger =
+            new LedgerChecker(
+                client,
+                fleet,
+                List.of(conflicts::getLedger, harmless::getLedger),
+                /* exclusive= */ true)) {
       FaultRun run = new FaultRun(cluster, fleet, conflicts, ledger, getRate());
       run.runWarmUp(warmUpSeconds);
       List<Fault> unrecovered = new ArrayList<>();
@@ -135,6 +148,7 @@ public final class FailoverCommand implements Callable<Integer> {
           unrecovered.add(fault);
         }
       }
+      harmless.stopConflicts();
       fleet.beginShutdown();
       boolean settled =
           Polling.waitUntil(SETTLE_TIMEOUT, () -> fleet.isFinished() && ledger.isSettled());
@@ -146,6 +160,7 @@ public final class FailoverCommand implements Callable<Integer> {
   private void checkOptions() {
     BenchOptions.requirePositive("--emitters", emitterCount);
     BenchOptions.requirePositive("--emitter-rate", emitterRate);
+    BenchOptions.requirePositive("--classes", classCount);
     BenchOptions.requirePositive("--warm-up-seconds", warmUpSeconds);
     BenchOptions.requirePositive("--fault-seconds", faultSeconds);
     BenchOptions.requirePositive("--seconds", recoverySeconds);

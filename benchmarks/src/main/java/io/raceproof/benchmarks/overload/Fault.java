@@ -24,7 +24,9 @@ enum Fault {
    * by {@code emitters watch}.
    */
   LOST_ZONE,
-  DOUBLE_LOAD;
+  DOUBLE_LOAD,
+  /** No emitter of the fleet reaches a collector, so all are late afterwards. */
+  CUT_OFF_FLEET;
 
   private static final int LOST_ZONE_INDEX = 2;
   private static final Duration RUN_TIME = Duration.ofMillis(50);
@@ -49,6 +51,10 @@ enum Fault {
       }
       case CUT_OFF_EMITTERS -> {
         fleet.setPartition((emitterIndex, address) -> emitterIndex % 10 == 0);
+        yield () -> fleet.setPartition(SessionFleet.Partition.NONE);
+      }
+      case CUT_OFF_FLEET -> {
+        fleet.setPartition((emitterIndex, address) -> true);
         yield () -> fleet.setPartition(SessionFleet.Partition.NONE);
       }
       case LOST_ZONE -> cutOffZone(cluster, fleet);

@@ -34,6 +34,7 @@ final class FaultRun {
    * @param collectorsNormalAfter seconds until every collector was in the map and had replayed its
    *     log
    * @param omittedEvents sampled out or dropped
+   * @param deferredClasses at the phase's end
    */
   record Phase(
       String name,
@@ -45,6 +46,7 @@ final class FaultRun {
       long incompleteSeconds,
       long missedConflicts,
       long omittedEvents,
+      long deferredClasses,
       long maxAcknowledgementMillis,
       long maxStatusIntervalMillis) {}
 
@@ -55,6 +57,7 @@ final class FaultRun {
       long endSecond,
       long degradedUntilSecond,
       long omittedEventCount,
+      long deferredClassCount,
       long maxAcknowledgementMicros,
       Duration maxStatusInterval) {}
 
@@ -120,10 +123,12 @@ final class FaultRun {
   private void runPhase(String name, long rate, EndCondition condition) throws IOException {
     long startSecond = getSecond();
     long omittedEventCount = 0;
+    long deferredClassCount = 0;
     while (!condition.isMet(startSecond)) {
       LoadStep.Rates rates = step.runPhase(name, rate, 1);
       omittedEventCount += rates.sampledOut() + rates.dropped();
       ClusterStatus status = ledger.findLatestStatus();
+      deferredClassCount = status == null ? 0 : status.replayQueue().deferred();
       if (status == null || !cluster.isWhole(status, WindowDecisions.MAX_NORMAL_DELAY)) {
         degradedUntilSecond = getSecond();
       }
@@ -135,6 +140,7 @@ final class FaultRun {
             getSecond(),
             degradedUntilSecond,
             omittedEventCount,
+            deferredClassCount,
             fleet.takeMaxAcknowledgementMicros(),
             ledger.takeLongestInterval()));
   }
@@ -174,6 +180,7 @@ final class FaultRun {
         LongStream.range(interval.startSecond, toSecond).filter(decisions::isIncomplete).count(),
         planted.stream().filter(outcome -> !outcome.isFound()).count(),
         interval.omittedEventCount,
+        interval.deferredClassCount,
         TimeUnit.MICROSECONDS.toMillis(interval.maxAcknowledgementMicros),
         interval.maxStatusInterval.toMillis());
   }

@@ -1,6 +1,5 @@
 package io.raceproof.benchmarks.overload;
 
-import io.raceproof.benchmarks.ingest.PlantedConflicts;
 import io.raceproof.benchmarks.ingest.RaceproofCluster;
 import io.raceproof.protocol.batch.EmitterLedger;
 import io.raceproof.protocol.concurrent.PeriodicTask;
@@ -12,13 +11,15 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Compares the cluster's ledger with the emitters' own counts, once per second. Thread-safe. */
 final class LedgerChecker implements AutoCloseable {
   private final RaceproofCluster cluster;
   private final SessionFleet fleet;
-  private final PlantedConflicts conflicts;
+  private final List<Supplier<EmitterLedger>> otherLedgers;
   private final boolean exclusive;
   private final AtomicInteger sampleCount = new AtomicInteger();
   private final List<EventCounts> wrongSamples = new CopyOnWriteArrayList<>();
@@ -29,10 +30,13 @@ final class LedgerChecker implements AutoCloseable {
 
   /** Unless {@code exclusive}, the cluster also counts the events of other generators. */
   LedgerChecker(
-      RaceproofCluster cluster, SessionFleet fleet, PlantedConflicts conflicts, boolean exclusive) {
+      RaceproofCluster cluster,
+      SessionFleet fleet,
+      List<Supplier<EmitterLedger>> otherLedgers,
+      boolean exclusive) {
     this.cluster = cluster;
     this.fleet = fleet;
-    this.conflicts = conflicts;
+    this.otherLedgers = otherLedgers;
     this.exclusive = exclusive;
     poller = PeriodicTask.start("bench-ledger", Duration.ofSeconds(1), this::checkSample);
   }
@@ -59,10 +63,9 @@ final class LedgerChecker implements AutoCloseable {
   boolean isSettled() throws IOException {
     EventCounts actual = cluster.getStatus().events();
     SessionFleet.Counts generated = fleet.getCounts();
-    EmitterLedger planted = conflicts.getLedger();
-    long acknowledged = generated.acknowledged() + planted.acknowledged();
-    long sampledOut = generated.sampledOut() + planted.sampledOut();
-    long dropped = generated.dropped() + planted.dropped();
+    long acknowledged = generated.acknowledged() + sumOthers(EmitterLedger::acknowledged);
+    long sampledOut = generated.sampledOut() + sumOthers(EmitterLedger::sampledOut);
+    long dropped = generated.dropped() + sumOthers(EmitterLedger::dropped);
     return exclusive
         ? actual.analyzed() == acknowledged
             && actual.sampledOut() == sampledOut
@@ -76,6 +79,10 @@ final class LedgerChecker implements AutoCloseable {
     poller.close();
   }
 
+  private long sumOthers(ToLongFunction<EmitterLedger> field) {
+    return otherLedgers.stream().map(Supplier::get).mapToLong(field).sum();
+  }
+
   private void checkSample() throws IOException {
     ClusterStatus status = cluster.getStatus();
     latestStatus = status;
@@ -83,7 +90,6 @@ final class LedgerChecker implements AutoCloseable {
     sampledAtNanos = System.nanoTime();
     EventCounts sample = status.events();
     SessionFleet.Counts generated = fleet.getCounts();
-    long plantedCount = conflicts.getEventCount();
     boolean balanced =
         sample.toMap().values().stream().allMatch(count -> count >= 0)
             && sample.emitted()
@@ -93,9 +99,9 @@ final class LedgerChecker implements AutoCloseable {
                     + sample.dropped()
             && sample.acknowledged() == sample.analyzed() + sample.pending();
     boolean overstated =
-        sample.acknowledged() > generated.batched() + plantedCount
-            || sample.sampledOut() > generated.sampledOut() + plantedCount
-            || sample.dropped() > generated.dropped() + plantedCount;
+        sample.acknowledged() > generated.batched() + sumOthers(EmitterLedger::emitted)
+            || sample.sampledOut() > generated.sampledOut() + sumOthers(EmitterLedger::sampledOut)
+            || sample.dropped() > generated.dropped() + sumOthers(EmitterLedger::dropped);
     sampleCount.incrementAndGet();
     if (!balanced || (exclusive && overstated)) {
       wrongSamples.add(sample);

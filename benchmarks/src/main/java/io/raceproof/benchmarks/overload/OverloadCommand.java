@@ -148,7 +148,8 @@ public final class OverloadCommand implements Callable<Integer> {
   private Result measureCluster(RaceproofCluster cluster, SessionFleet fleet) throws IOException {
     try (PlantedConflicts conflicts = new PlantedConflicts(cluster);
         LedgerChecker ledger =
-            new LedgerChecker(cluster, fleet, conflicts, clusterOptions.isLocal())) {
+            new LedgerChecker(
+                cluster, fleet, List.of(conflicts::getLedger), clusterOptions.isLocal())) {
       LoadResult load = sendLoad(fleet, conflicts::plantConflict);
       long normalMicros =
           Math.max(load.stepEndMicros, fleet.getLastAbnormalMicros()) + WINDOW_MICROS;
