@@ -12,6 +12,7 @@ import io.raceproof.protocol.cluster.Member;
 import io.raceproof.protocol.wire.Frame;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /**
  * Paces this collector's emitters. They send freely until the collector is congested, and then need
@@ -64,7 +65,11 @@ public final class FlowController {
   private final CreditScheduler credits;
   private final ClusterLoad clusterLoad;
   private final SamplingPolicy sampling;
-  private final AnalysisLag analysisLag = new AnalysisLag();
+
+  // The shards fall behind when the shuffle catches up, so one series would show a growing lag.
+  private final AnalysisLag shuffleLag = new AnalysisLag();
+  private final AnalysisLag shardLag = new AnalysisLag();
+
   private final SealLimit sealLimit = new SealLimit();
   private final DecayingRatio bytesPerEvent = new DecayingRatio(5_000_000);
   private final DecayingRatio recentThroughput = new DecayingRatio(200_000);
@@ -105,23 +110,27 @@ public final class FlowController {
     }
   }
 
+  public void startEpoch() {
+    shuffleLag.startEpoch(scheduler.getMonotonicMicros());
+    shardLag.startEpoch(scheduler.getMonotonicMicros());
+  }
+
   /**
-   * Updates the credits and the sampling. Call it at every tick.
-   *
-   * @param analyzedMicros the time that the analysis has reached, or {@link Long#MAX_VALUE} if it
-   *     has no backlog
+   * Updates the credits and the sampling. Call it at every tick. The arguments are the times that
+   * the shuffle and the shards have reached, or {@link Long#MAX_VALUE} without a backlog.
    */
-  public void updateFlow(long analyzedMicros) {
+  public void updateFlow(long shuffledMicros, long analyzedMicros) {
     long now = scheduler.getMonotonicMicros();
     long wallMicros = scheduler.getWallMicros();
-    analysisLag.updateLag(analyzedMicros, wallMicros, now);
+    shuffleLag.updateLag(shuffledMicros, wallMicros, now);
+    shardLag.updateLag(analyzedMicros, wallMicros, now);
     credits.grantCredits();
     boolean congested = credits.hasUrgentRequest() || now < refusedUntilMicros;
     if (congested) {
       overloadedSinceMicros = now < overloadedUntilMicros ? overloadedSinceMicros : now;
       overloadedUntilMicros = now + OVERLOAD_HOLD_MICROS;
     }
-    if (admission.isThreadSaturated() || congested || analysisLag.getOverloadedAtMicros() != 0) {
+    if (admission.isThreadSaturated() || congested || getOverloadedAtMicros() != 0) {
       saturatedUntilMicros = now + SATURATION_HOLD_MICROS;
     }
     long oldestMicros = Math.min(credits.getOldestMicros(), oldestRefusedMicros);
@@ -346,7 +355,15 @@ public final class FlowController {
         blockingBytes,
         (long) offeredBytesPerSecond,
         (long) recentThroughput.getRatio(),
-        analysisLag.getOverloadedAtMicros());
+        getOverloadedAtMicros());
+  }
+
+  /** Returns the earliest time that an overloaded stage has reached, or 0. */
+  private long getOverloadedAtMicros() {
+    return LongStream.of(shuffleLag.getOverloadedAtMicros(), shardLag.getOverloadedAtMicros())
+        .filter(micros -> micros != 0)
+        .min()
+        .orElse(0);
   }
 
   private double getBytesPerSecond(EmitterConnection connection) {

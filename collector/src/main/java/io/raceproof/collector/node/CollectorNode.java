@@ -309,7 +309,9 @@ public final class CollectorNode {
     candidates.startEpoch();
     lookupClient.startEpoch();
     replicator.startEpoch();
-    shuffler.startEpoch();
+    shuffler.startEpoch(Math.min(missingBatches.getPinnedMicros(), controller.getReportedMicros()));
+    unrecordedWriters.startEpoch(settings.getRetentionMicros());
+    flow.startEpoch();
     ingestor.startEpoch();
     peers.broadcastMessage(new PeerMessage.MapUpdate(map));
   }
@@ -338,7 +340,7 @@ public final class CollectorNode {
     }
     shuffler.sendRounds();
     admission.updateDelays();
-    flow.updateFlow(Math.min(shuffler.measureUnfinishedMicros(), shards.getUnfinishedMicros()));
+    flow.updateFlow(shuffler.measureUnfinishedMicros(), shards.getUnfinishedMicros());
     if (peers.isSelfMember()) {
       advanceAnalysis();
       broadcastProgress();
@@ -417,7 +419,8 @@ public final class CollectorNode {
               load,
               scheduler.createReading(member.incarnation()),
               PeerMessage.PROTOCOL_VERSION,
-              absences));
+              absences,
+              shards.getAnalyzedMicros()));
     }
   }
 
@@ -490,6 +493,7 @@ public final class CollectorNode {
         new ArrayList<>(addEviction(owner.getStatusView()).coverage().defects());
     defects.removeIf(defect -> defect.endMicros() < recentMicros);
     defects.addAll(lateAccesses.listDefects());
+    defects.addAll(shuffler.listGaps());
     boolean drained =
         isHandedOver()
             && scheduler.getMonotonicMicros() - undrainedMicros >= DRAIN_CONFIRMATION_MICROS;

@@ -225,6 +225,7 @@ public final class PeerCodec {
       writer.writeVarLong(traffic.analyzedMicros());
       writer.writeLong(progress.absences().knownFromMicros());
       writer.writeLong(progress.absences().heldThroughMicros());
+      writer.writeLong(progress.analyzedMicros());
     }
   }
 
@@ -278,6 +279,7 @@ public final class PeerCodec {
         protocolVersion,
         reader.remaining() > 0
             ? new PeerMessage.Absences(reader.readLong(), reader.readLong())
-            : PeerMessage.Absences.UNKNOWN);
+            : PeerMessage.Absences.UNKNOWN,
+        reader.remaining() > 0 ? reader.readLong() : 0);
   }
 }

@@ -93,6 +93,8 @@ public sealed interface PeerMessage {
    * @param echoMicros the newest {@link ClockReading#sentMicros} that came from the receiver
    * @param repairing whether the sender owns a batch that has lost its second copy
    * @param protocolVersion the sender's {@link #PROTOCOL_VERSION}, or 0 if it predates those
+   * @param analyzedMicros the time through which the sender's shards have passed on this epoch's
+   *     witnesses, or 0 if it is unknown
    */
   record Progress(
       long epoch,
@@ -107,7 +109,8 @@ public sealed interface PeerMessage {
       Load load,
       ClockReading clock,
       int protocolVersion,
-      Absences absences)
+      Absences absences,
+      long analyzedMicros)
       implements Fenced {}
 
   /**

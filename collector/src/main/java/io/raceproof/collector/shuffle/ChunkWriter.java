@@ -40,6 +40,8 @@ final class ChunkWriter {
   /** Numbers the sites of the current round. */
   private final Map<AccessSite, Integer> siteIds = new LinkedHashMap<>();
 
+  private long skippedThroughMicros;
+
   ChunkWriter(ClusterMap map) {
     this.map = map;
     List<String> ids = map.collectors().stream().map(Member::id).toList();
@@ -54,6 +56,11 @@ final class ChunkWriter {
     return map.epoch();
   }
 
+  /** Adds no access of the batches received through {@code micros}. */
+  void skipAccessesThrough(long micros) {
+    skippedThroughMicros = micros;
+  }
+
   /** {@code readsParsed} tells which collectors read the parsed form of an access. */
   void startRound(Predicate<Member> readsParsed) {
     for (int index = 0; index < buffers.length; index++) {
@@ -64,10 +71,12 @@ final class ChunkWriter {
   /** Returns the length of {@code entry}, scaled by the share of the partitions that need it. */
   long estimateCostBytes(LogEntry entry) {
     long movedCount =
-        movedCountsByEpoch.computeIfAbsent(
-            entry.getShuffledEpoch(),
-            shuffledEpoch ->
-                Arrays.stream(partitionEpochs).filter(epoch -> epoch > shuffledEpoch).count());
+        entry.getReceivedMicros() <= skippedThroughMicros
+            ? 0
+            : movedCountsByEpoch.computeIfAbsent(
+                entry.getShuffledEpoch(),
+                shuffledEpoch ->
+                    Arrays.stream(partitionEpochs).filter(epoch -> epoch > shuffledEpoch).count());
     return entry.getLength()
         * Math.max(MIN_COST_PARTITION_COUNT, movedCount)
         / ClusterMap.PARTITION_COUNT;
@@ -91,6 +100,9 @@ final class ChunkWriter {
       } else if (LinkIds.isCalleeId(id)) {
         patternIds.add(DestinationIds.fromCallee(id));
       }
+    }
+    if (receivedMicros <= skippedThroughMicros) {
+      return patternIds;
     }
     for (ChunkBuffer buffer : buffers) {
       buffer.startChunk();

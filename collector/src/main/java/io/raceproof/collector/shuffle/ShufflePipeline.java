@@ -125,6 +125,11 @@ final class ShufflePipeline {
     }
   }
 
+  /** Sends only the receipts of the batches received through {@code micros}, in this epoch. */
+  void skipAccessesThrough(long micros) {
+    writer.skipAccessesThrough(micros);
+  }
+
   void setMaxRoundCount(int count) {
     maxRoundCount = count;
   }

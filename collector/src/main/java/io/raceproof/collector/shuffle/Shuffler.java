@@ -10,6 +10,7 @@ import io.raceproof.collector.platform.Scheduler;
 import io.raceproof.collector.platform.Worker;
 import io.raceproof.protocol.batch.Batch;
 import io.raceproof.protocol.cluster.Member;
+import io.raceproof.protocol.cluster.WindowDefect;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -27,10 +28,10 @@ public final class Shuffler {
 
   private static final int MIN_REPLAY_ROUND_COUNT = 2;
 
-  /** From this lag of the new batches, each tick halves the replay's rounds in flight. */
-  private static final long MAX_LIVE_LAG_MICROS = 700_000;
-
-  /** A shorter wait of new batches is latency, and no backlog. */
+  /**
+   * A shorter wait of new batches is latency, and no backlog. From it on, each tick halves the
+   * replay's rounds in flight.
+   */
   private static final long MIN_BACKLOG_MICROS = 1_200_000;
 
   /** Limits a replay's rounds to a quarter of the thread that acknowledges batches. */
@@ -54,6 +55,7 @@ public final class Shuffler {
    */
   private final ShufflePipeline backlog;
 
+  private final BackfillLimit backfillLimit;
   private boolean wasMember;
   private Consumer<LogEntry> onUnreadable = entry -> {};
   private long nextRoundId;
@@ -74,6 +76,7 @@ public final class Shuffler {
     Worker replayReader = platform.createWorker("replay");
     this.replay = createReplayPipeline(replayReader, settings);
     this.backlog = createReplayPipeline(replayReader, settings);
+    this.backfillLimit = new BackfillLimit(peers, settings);
     this.replayIdleMicros = scheduler.getMonotonicMicros();
     this.clusterProcessedMicros = scheduler.getWallMicros();
   }
@@ -92,12 +95,17 @@ public final class Shuffler {
     live.replayBatch(entry);
   }
 
-  public void startEpoch() {
+  /** The accesses from a retention before {@code pinnedMicros} on are always resent. */
+  public void startEpoch(long pinnedMicros) {
     long recentMicros = Math.min(clusterProcessedMicros - RECENT_MICROS, live.getOldestMicros());
     live.startEpoch(
         log.listEntries(entry -> entry.isOwned() && entry.getReceivedMicros() >= recentMicros));
-    replay.startEpoch(
-        log.listEntries(entry -> entry.isOwned() && entry.getReceivedMicros() < recentMicros));
+    List<LogEntry> oldEntries =
+        log.listEntries(entry -> entry.isOwned() && entry.getReceivedMicros() < recentMicros);
+    replay.startEpoch(oldEntries);
+    if (peers.isSelfMember()) {
+      replay.skipAccessesThrough(backfillLimit.selectSkippedMicros(oldEntries, pinnedMicros));
+    }
     backlog.startEpoch(List.of());
     if (peers.isSelfMember() && !wasMember) {
       live.moveBatchesBefore(scheduler.getWallMicros() - RECENT_MICROS, backlog);
@@ -108,8 +116,8 @@ public final class Shuffler {
   public void sendRounds() {
     clusterProcessedMicros =
         Math.max(clusterProcessedMicros, peers.getMinimum(PeerMessage.Progress::processedMicros));
+    backfillLimit.updateProgress();
     live.sendRounds();
-
     sendReplayRounds();
   }
 
@@ -140,6 +148,11 @@ public final class Shuffler {
     return liveLagMicros > MIN_BACKLOG_MICROS ? getProcessedMicros() : Long.MAX_VALUE;
   }
 
+  /** Returns the time whose accesses a recent replay has left out. */
+  public List<WindowDefect> listGaps() {
+    return backfillLimit.listGaps();
+  }
+
   public long getPendingEventCount() {
     return live.getPendingEventCount() + backlog.getPendingEventCount();
   }
@@ -154,7 +167,7 @@ public final class Shuffler {
             || (now - replayIdleMicros < MAX_YIELD_MICROS
                 && (!peers.isEveryCollector(progress -> true) || peers.isAnyCollectorBusy()));
     replayRoundCount =
-        liveLagMicros > MAX_LIVE_LAG_MICROS
+        liveLagMicros > MIN_BACKLOG_MICROS
             ? Math.max(MIN_REPLAY_ROUND_COUNT, replayRoundCount / 2)
             : Math.min(REPLAY_ROUND_COUNT, replayRoundCount + 1);
     for (ShufflePipeline pipeline : List.of(backlog, replay)) {

@@ -67,12 +67,20 @@ public final class UnrecordedWriterReporter {
   private long awaitedMicros = Long.MAX_VALUE;
   private long awaitDeadlineMicros;
 
+  /** The latest replay may have left out the accesses through this time. */
+  private long skippedThroughMicros;
+
   public UnrecordedWriterReporter(
       Peers peers, WindowMonitor windows, LookupClient lookups, CoverageGaps gaps) {
     this.peers = peers;
     this.windows = windows;
     this.lookups = lookups;
     this.gaps = gaps;
+  }
+
+  /** A replay includes at least the accesses of the last {@code retentionMicros}. */
+  public void startEpoch(long retentionMicros) {
+    skippedThroughMicros = peers.getClock().getWallMicros() - retentionMicros;
   }
 
   /** Returns the time from which the windows' view is needed, or {@link Long#MAX_VALUE}. */
@@ -84,7 +92,9 @@ public final class UnrecordedWriterReporter {
 
   public Check createCheck() {
     return new Check(
-        windows.getView(), peers.getMaximum(PeerMessage.Progress::deletedThroughMicros));
+        windows.getView(),
+        Math.max(
+            skippedThroughMicros, peers.getMaximum(PeerMessage.Progress::deletedThroughMicros)));
   }
 
   /** Acts on what the finished {@code check} has found. */

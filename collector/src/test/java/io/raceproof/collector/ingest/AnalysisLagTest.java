@@ -25,4 +25,31 @@ class AnalysisLagTest {
     lag.updateLag(Long.MAX_VALUE, START_MICROS + 10 * SECOND, 10 * SECOND);
     assertThat(lag.getOverloadedAtMicros()).isZero();
   }
+
+  @ParameterizedTest
+  @CsvSource({"4, 2.2, false", "4, 1, true"})
+  void pauseAtTheStartOfACatchUpIsNoOverload(
+      long pauseSeconds, double speed, boolean expectsOverload) {
+    AnalysisLag lag = new AnalysisLag();
+
+    for (long micros = 0; micros < 12 * SECOND; micros += SECOND / 10) {
+      long coveredMicros = (long) (speed * Math.max(0, micros - pauseSeconds * SECOND));
+      lag.updateLag(START_MICROS - 11 * SECOND + coveredMicros, START_MICROS + micros, micros);
+    }
+
+    assertThat(lag.getOverloadedAtMicros() != 0).isEqualTo(expectsOverload);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"15, false", "35, true"})
+  void repeatedMapChangesExcuseOnlyALimitedBacklog(long lagSeconds, boolean expectsOverload) {
+    AnalysisLag lag = new AnalysisLag();
+
+    for (long micros = 0; micros < 60 * SECOND; micros += SECOND) {
+      lag.startEpoch(micros);
+      lag.updateLag(START_MICROS - lagSeconds * SECOND + micros, START_MICROS + micros, micros);
+    }
+
+    assertThat(lag.getOverloadedAtMicros() != 0).isEqualTo(expectsOverload);
+  }
 }

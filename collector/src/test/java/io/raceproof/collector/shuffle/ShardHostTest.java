@@ -152,7 +152,8 @@ class ShardHostTest implements Scheduler, Worker {
             new PeerMessage.Load(0, 0, false, null, PeerMessage.SamplingSchedule.NONE),
             new PeerMessage.ClockReading(0, 0, 0, 0),
             PeerMessage.PROTOCOL_VERSION,
-            PeerMessage.Absences.UNKNOWN));
+            PeerMessage.Absences.UNKNOWN,
+            0));
     host.advanceWatermark(
         new UnrecordedWriterReporter(
             peers,

@@ -126,6 +126,27 @@ class AnalysisCostTest {
   }
 
   @Test
+  void slowStartOfACatchUpAfterAFailoverStartsNoSampling() {
+    Runnable endOutage =
+        new FaultInjector(cluster).startFault(FaultInjector.Fault.CONTROLLER_OUTAGE);
+    long epoch = cluster.controller.getMap().epoch();
+    first.losePower();
+    runLoad(8);
+    endOutage.run();
+    while (cluster.controller.getMap().epoch() == epoch) {
+      runLoad(1);
+    }
+    // Garbage collections and compilations take the spare capacity at first.
+    cluster.collectors.forEach(collector -> setLoadPercent(collector, 90));
+    runLoad(12);
+    cluster.collectors.forEach(collector -> setLoadPercent(collector, 30));
+    runLoad(40);
+
+    assertThat(countEvents(EmitterLedger::sampledOut)).isZero();
+    assertNewRacesComplete();
+  }
+
+  @Test
   void endOfALongReplayDelaysNoAcknowledgement() {
     cluster.collectors.forEach(collector -> collector.replayDelayMicros = 120 * SECOND);
     first.losePower();

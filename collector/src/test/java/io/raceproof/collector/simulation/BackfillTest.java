@@ -1,0 +1,81 @@
+package io.raceproof.collector.simulation;
+
+import static io.raceproof.collector.simulation.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.raceproof.collector.peer.PeerMessage;
+import io.raceproof.protocol.codec.Bytes;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A waiting witness retains the log for five times as long as the shards need it. */
+class BackfillTest {
+  private static final int LOAD_SECONDS = 240;
+  private static final int READS_PER_SECOND = 40;
+
+  private final Simulation simulation = new Simulation(1, 4, index -> null);
+  private final SimulatedCluster cluster = simulation.cluster;
+  private final AtomicLong chunkByteCount = new AtomicLong();
+
+  @BeforeEach
+  void countShuffledBytes() {
+    cluster.controller.setAccepting(false);
+    cluster.controller.setRetaining(true);
+    for (SimulatedCollector collector : cluster.collectors) {
+      collector.onMessageSent =
+          message -> {
+            if (message instanceof PeerMessage.ShuffleRequest request) {
+              chunkByteCount.addAndGet(request.chunks().length());
+            }
+          };
+    }
+  }
+
+  @Test
+  void mapChangeResendsABoundedPartAndReportsTheRest() {
+    simulation.workload.startRace();
+    runLoad();
+    long liveByteCount = chunkByteCount.getAndSet(0);
+
+    cluster.addCollector();
+    cluster.queue.runFor(20 * SECOND);
+
+    // A fifth of the partitions has moved.
+    assertThat(chunkByteCount.get()).isBetween(liveByteCount / 5 / 8, liveByteCount / 5 / 2);
+    assertThat(cluster.controller.getStatus().windows().defects())
+        .anyMatch(defect -> defect.description().contains("out of the rebuild"));
+    acceptWitnesses();
+  }
+
+  @Test
+  void smallLogRecoversTheWaitingWitnessesOfADestroyedCollector() {
+    for (int count = 0; count < 20; count++) {
+      simulation.workload.startRace();
+    }
+    cluster.queue.runFor(LOAD_SECONDS * SECOND);
+
+    cluster.collectors.get(0).losePower();
+    cluster.queue.runFor(20 * SECOND);
+
+    assertThat(cluster.controller.getStatus().windows().defects()).isEmpty();
+    acceptWitnesses();
+  }
+
+  private void acceptWitnesses() {
+    cluster.controller.setAccepting(true);
+    cluster.queue.runFor(10 * SECOND);
+    assertThat(cluster.history.listCompleteKeyHashes())
+        .containsAll(simulation.workload.races.stream().map(Workload.Race::keyHash).toList());
+  }
+
+  private void runLoad() {
+    for (int count = 0; count < READS_PER_SECOND * LOAD_SECONDS; count++) {
+      byte[] body = new byte[2000];
+      cluster.queue.random.nextBytes(body);
+      simulation.workload.emitRead(
+          cluster.emitters.get(count % cluster.emitters.size()), Bytes.wrap(body));
+      cluster.queue.runFor(SECOND / READS_PER_SECOND);
+    }
+  }
+}
