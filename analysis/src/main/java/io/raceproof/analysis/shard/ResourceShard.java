@@ -63,6 +63,11 @@ public final class ResourceShard {
     orderedPass.setMemoryBytes(byteCount / 2);
   }
 
+  /** Returns the memory that counts toward {@link ShardLimits#memoryBytes()}. */
+  public long getBytes() {
+    return firstPass.getBytes();
+  }
+
   /**
    * Returns about the end of the oldest access ahead of the watermark, or {@link Long#MAX_VALUE}.
    */

@@ -292,7 +292,7 @@ final class ShardPass {
     }
   }
 
-  private long getBytes() {
+  long getBytes() {
     return pending.getBytes()
         + log.getBytes()
         + linker.getBytes()

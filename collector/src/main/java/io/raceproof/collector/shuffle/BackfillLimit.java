@@ -47,6 +47,10 @@ final class BackfillLimit {
         Math.max(analyzedMicros, peers.getMinimum(PeerMessage.Progress::analyzedMicros));
   }
 
+  long getAnalyzedMicros() {
+    return analyzedMicros;
+  }
+
   /**
    * Returns the receive time through which a replay of {@code entries} sends only receipts, or 0.
    *

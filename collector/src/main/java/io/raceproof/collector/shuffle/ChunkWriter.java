@@ -61,6 +61,10 @@ final class ChunkWriter {
     skippedThroughMicros = micros;
   }
 
+  boolean skipsAccesses(long receivedMicros) {
+    return receivedMicros <= skippedThroughMicros;
+  }
+
   /** {@code readsParsed} tells which collectors read the parsed form of an access. */
   void startRound(Predicate<Member> readsParsed) {
     for (int index = 0; index < buffers.length; index++) {
@@ -71,7 +75,7 @@ final class ChunkWriter {
   /** Returns the length of {@code entry}, scaled by the share of the partitions that need it. */
   long estimateCostBytes(LogEntry entry) {
     long movedCount =
-        entry.getReceivedMicros() <= skippedThroughMicros
+        skipsAccesses(entry.getReceivedMicros())
             ? 0
             : movedCountsByEpoch.computeIfAbsent(
                 entry.getShuffledEpoch(),
@@ -101,7 +105,7 @@ final class ChunkWriter {
         patternIds.add(DestinationIds.fromCallee(id));
       }
     }
-    if (receivedMicros <= skippedThroughMicros) {
+    if (skipsAccesses(receivedMicros)) {
       return patternIds;
     }
     for (ChunkBuffer buffer : buffers) {

@@ -60,6 +60,7 @@ final class Shard implements WitnessListener {
   private final OccurrenceCounter occurrences = new OccurrenceCounter();
   private final List<Witness> witnesses = new ArrayList<>();
   private BitSet partitions = new BitSet();
+  private long shareBytes;
 
   /** Former owners may have counted the conflicts through this time. Unknown at first. */
   private long countedThroughMicros = Long.MAX_VALUE;
@@ -115,11 +116,18 @@ final class Shard implements WitnessListener {
     return provisionalMicros != 0;
   }
 
-  /** {@code ownedCount} is the number of partitions that share half of the heap. */
-  void setPartitions(BitSet assigned, int ownedCount) {
+  /** {@code byteCount} is the share of {@link ShardMemory} for {@code assigned}. */
+  void setPartitions(BitSet assigned, long byteCount) {
     partitions = assigned;
-    long memoryBytes = settings.memoryBytes() / 2 * assigned.cardinality() / ownedCount;
-    resources.setMemoryBytes(isProvisional() ? memoryBytes / 4 : memoryBytes);
+    shareBytes = byteCount;
+    resources.setMemoryBytes(isProvisional() ? shareBytes / 4 : shareBytes);
+  }
+
+  /**
+   * Lets the shard grow by {@code freeBytes}, or shrinks it toward its share if that is negative.
+   */
+  void borrowMemory(long freeBytes) {
+    resources.setMemoryBytes(Math.max(shareBytes, resources.getBytes() + freeBytes));
   }
 
   BitSet getPartitions() {

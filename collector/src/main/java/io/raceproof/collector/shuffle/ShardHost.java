@@ -103,12 +103,13 @@ public final class ShardHost {
     this.onWitness = onWitness;
     this.onTally = onTally;
     releaser = new Throttle(peers.getClock(), this::releaseRounds);
+    ShardMemory memory = new ShardMemory(settings);
     Function<String, ShardThread> createThread =
         name ->
             new ShardThread(
                 peers,
                 workerFactory.apply(name),
-                new ShardSet(settings, lateAccesses, peers.getClock()::getMonotonicMicros));
+                new ShardSet(settings, lateAccesses, memory, peers.getClock()::getMonotonicMicros));
     live = createThread.apply("analysis");
     backfill = createThread.apply("backfill");
   }

@@ -88,13 +88,19 @@ final class ShardSet {
   }
 
   private final LateAccesses lateAccesses;
+  private final ShardMemory memory;
   private final LongSupplier monotonicClock;
   private final UnpairedAccesses unpairedAccesses;
   private final AtomicLong pairedAccessCount = new AtomicLong();
   private final @Nullable Shard[] shardsByPartition = new Shard[ClusterMap.PARTITION_COUNT];
   private List<Shard> shards = List.of();
 
-  ShardSet(CollectorSettings settings, LateAccesses lateAccesses, LongSupplier monotonicClock) {
+  ShardSet(
+      CollectorSettings settings,
+      LateAccesses lateAccesses,
+      ShardMemory memory,
+      LongSupplier monotonicClock) {
+    this.memory = memory;
     this.monotonicClock = monotonicClock;
     this.lateAccesses = lateAccesses;
     this.unpairedAccesses = new UnpairedAccesses(settings);
@@ -115,7 +121,8 @@ final class ShardSet {
                   .filter(existing -> existing.epoch == epoch)
                   .findFirst()
                   .orElseGet(() -> createShard.apply(epoch));
-          shard.setPartitions(partitions, ownedCount);
+          shard.setPartitions(
+              partitions, memory.getShareBytes(partitions.cardinality(), ownedCount));
           next.add(shard);
         });
     setShards(next);
@@ -152,6 +159,7 @@ final class ShardSet {
 
   /** Analyzes the accesses before the watermark, or as many as fit into one slice. */
   Output advanceShards(Watermark watermark, UnexplainedValueListener valueListener) {
+    memory.updateLimits(this, streamExactShards().toList());
     lateAccesses.advanceTo(watermark.sealedMicros);
     List<Witness> witnesses =
         new ArrayList<>(
@@ -200,6 +208,7 @@ final class ShardSet {
 
   private void setShards(List<Shard> next) {
     shards = next;
+    memory.updateLimits(this, streamExactShards().toList());
     Arrays.fill(shardsByPartition, null);
     for (Shard shard : shards) {
       shard.getPartitions().stream().forEach(partition -> shardsByPartition[partition] = shard);

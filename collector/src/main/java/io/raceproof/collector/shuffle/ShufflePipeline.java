@@ -112,6 +112,14 @@ final class ShufflePipeline {
     writer = new ChunkWriter(peers.getMap());
   }
 
+  /** Starts again with only the receipts of {@code entries}, in their order. */
+  void startReceipts(List<LogEntry> entries) {
+    startEpoch(List.of());
+    queue.removeItemsBefore(Long.MAX_VALUE);
+    writer.skipAccessesThrough(Long.MAX_VALUE);
+    entries.forEach(this::replayBatch);
+  }
+
   /**
    * Hands the batches from before {@code micros} to {@code target}. Call it after {@link
    * #startEpoch}.
@@ -286,7 +294,7 @@ final class ShufflePipeline {
 
   private void markShuffled(Round round) {
     round.accessItems.stream()
-        .filter(item -> item.readable)
+        .filter(item -> item.readable && !writer.skipsAccesses(item.entry.getReceivedMicros()))
         .forEach(item -> item.entry.setShuffledEpoch(writer.getEpoch()));
   }
 

@@ -19,8 +19,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The owned batches that wait for a shuffle round, oldest first. It caches their content up to a
- * limit and reads the rest back from the log. Confined to the collector's thread.
+ * The owned batches that wait for a shuffle round, in order. It caches their content up to a limit
+ * and reads the rest back from the log. Confined to the collector's thread.
  */
 final class ShuffleQueue {
   /** Bounds the time for which a round of small batches blocks the thread. */

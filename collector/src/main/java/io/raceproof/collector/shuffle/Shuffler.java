@@ -11,6 +11,7 @@ import io.raceproof.collector.platform.Worker;
 import io.raceproof.protocol.batch.Batch;
 import io.raceproof.protocol.cluster.Member;
 import io.raceproof.protocol.cluster.WindowDefect;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -55,6 +56,12 @@ public final class Shuffler {
    */
   private final ShufflePipeline backlog;
 
+  /**
+   * The receipts of the replayed batches that an earlier epoch has delivered, newest first. The
+   * witnesses that it found then wait for no rebuild.
+   */
+  private final ShufflePipeline receipts;
+
   private final BackfillLimit backfillLimit;
   private boolean wasMember;
   private Consumer<LogEntry> onUnreadable = entry -> {};
@@ -76,6 +83,7 @@ public final class Shuffler {
     Worker replayReader = platform.createWorker("replay");
     this.replay = createReplayPipeline(replayReader, settings);
     this.backlog = createReplayPipeline(replayReader, settings);
+    this.receipts = createReplayPipeline(platform.createWorker("receipts"), settings);
     this.backfillLimit = new BackfillLimit(peers, settings);
     this.replayIdleMicros = scheduler.getMonotonicMicros();
     this.clusterProcessedMicros = scheduler.getWallMicros();
@@ -103,9 +111,18 @@ public final class Shuffler {
     List<LogEntry> oldEntries =
         log.listEntries(entry -> entry.isOwned() && entry.getReceivedMicros() < recentMicros);
     replay.startEpoch(oldEntries);
-    if (peers.isSelfMember()) {
-      replay.skipAccessesThrough(backfillLimit.selectSkippedMicros(oldEntries, pinnedMicros));
-    }
+    long skippedMicros =
+        peers.isSelfMember() ? backfillLimit.selectSkippedMicros(oldEntries, pinnedMicros) : 0;
+    replay.skipAccessesThrough(skippedMicros);
+    receipts.startReceipts(
+        oldEntries.stream()
+            .filter(entry -> entry.getReceivedMicros() > skippedMicros)
+            .filter(
+                entry ->
+                    entry.getShuffledEpoch() > 0
+                        || entry.getReceivedMicros() < backfillLimit.getAnalyzedMicros())
+            .sorted(Comparator.comparingLong(LogEntry::getReceivedMicros).reversed())
+            .toList());
     backlog.startEpoch(List.of());
     if (peers.isSelfMember() && !wasMember) {
       live.moveBatchesBefore(scheduler.getWallMicros() - RECENT_MICROS, backlog);
@@ -125,6 +142,7 @@ public final class Shuffler {
     live.handleReply(sender, reply);
     replay.handleReply(sender, reply);
     backlog.handleReply(sender, reply);
+    receipts.handleReply(sender, reply);
   }
 
   /**
@@ -170,7 +188,7 @@ public final class Shuffler {
         liveLagMicros > MIN_BACKLOG_MICROS
             ? Math.max(MIN_REPLAY_ROUND_COUNT, replayRoundCount / 2)
             : Math.min(REPLAY_ROUND_COUNT, replayRoundCount + 1);
-    for (ShufflePipeline pipeline : List.of(backlog, replay)) {
+    for (ShufflePipeline pipeline : List.of(receipts, backlog, replay)) {
       pipeline.setMaxRoundCount(yields ? 1 : replayRoundCount);
       pipeline.sendRounds();
     }

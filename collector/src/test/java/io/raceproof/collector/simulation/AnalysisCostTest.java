@@ -131,7 +131,7 @@ class AnalysisCostTest {
         new FaultInjector(cluster).startFault(FaultInjector.Fault.CONTROLLER_OUTAGE);
     long epoch = cluster.controller.getMap().epoch();
     first.losePower();
-    runLoad(8);
+    runLoad(12);
     endOutage.run();
     while (cluster.controller.getMap().epoch() == epoch) {
       runLoad(1);

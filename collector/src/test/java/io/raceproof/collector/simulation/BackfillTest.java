@@ -9,7 +9,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A waiting witness retains the log for five times as long as the shards need it. */
+/** The map changes while witnesses wait for the controller, and retain the log. */
 class BackfillTest {
   private static final int LOAD_SECONDS = 240;
   private static final int READS_PER_SECOND = 40;
@@ -59,6 +59,18 @@ class BackfillTest {
     cluster.queue.runFor(20 * SECOND);
 
     assertThat(cluster.controller.getStatus().windows().defects()).isEmpty();
+    acceptWitnesses();
+  }
+
+  @Test
+  void foundWitnessDoesNotWaitForTheReplayOfItsWindows() {
+    simulation.workload.startRace();
+    cluster.queue.runFor(15 * SECOND);
+    cluster.collectors.forEach(collector -> collector.replayDelayMicros = 60 * SECOND);
+
+    cluster.addCollector();
+    cluster.queue.runFor(2 * SECOND);
+
     acceptWitnesses();
   }
 
