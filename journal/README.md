@@ -60,6 +60,7 @@ Each entry records one design decision or measurement: the problem, the options 
 - [Collector cost on live traffic](live-ingest.md)
 - [A backlog of the analysis](analysis-backlog.md)
 - [Recovery at an unchanged load](recovery.md)
+- [What a map change replays](backfill.md)
 - [Knowing that a message has a consumer](known-consumers.md)
 
 ## Controller
