@@ -48,7 +48,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | F10 | Blind sets 7 and 8 had false reports at the first try | Open | None | Those flows were then used for fixes, and no unseen set has run since |
 | F11 | Under `reporting: likely`, or after the decision `bug`, a `predicted` race is reported despite a safeguard outside the sandbox | Open | `corpus/verify --set 7` and `--set 8`, with `reporting: likely` | |
 | F12 | Windows do not wait for an emitter that never connected or was wrongly retired | Open | `EmitterLifecycleTest` (`P5`) | |
-| F13 | With two collectors stopped, replays lack their readers, so a repaired race is reported | Open | None | |
+| F13 | With two collectors stopped, replays lack their readers, so a repaired race is reported | Fixed | `WitnessLookupTest`, `ReplacedCollectorTest` | [absent-readers](bugs/absent-readers.md) |
 | F14 | A refund through an instrumented callee is sought in only 512 batches | Open | None | [refund-in-a-gap](bugs/refund-in-a-gap.md). Fixed for an instrumented callee (`OffsettingCallTest`, `WitnessLookupTest`). A `3e4ec1ee` agent's calls remain |
 | F15 | An unrecorded value that switches a safeguard on is only sampled | Open | None | [W12](bugs/W12.md) |
 | F16 | Midnight between two runs on a database's clock looks like a difference | Open | None | |
@@ -66,7 +66,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | C9 | A race with a webhook is `refuted` if no id shows the webhook's cause | Open | None | |
 | C10 | A race whose read and write are separate requests behind a hop that drops the context is `refuted` | Open | None | |
 | C11 | A candidate is judged without a silent second consumer, or a branch that has left the log | Open | None | |
-| C12 | A decision also covers keys and fields that differ in a word of the request | Open | None | [word-id-in-a-decision](bugs/word-id-in-a-decision.md) |
+| C12 | A decision also covers keys and fields that differ in a word of the request | Open | `ProofsTest` (`word-as-only-id`) | [word-id-in-a-decision](bugs/word-id-in-a-decision.md). Fixed for keys with another id (`ProofsTest`) |
 | C13 | A long workflow, or one whose requests share only a login, is not joined | Open | None | [W16](bugs/W16.md) |
 | C14 | A handler's work after its response counts as before its caller's next step | Open | None | [W22](bugs/W22.md) |
 | C15 | At the first try, 2 of 47 blind bugs and 2 of 38 races of public applications were `refuted` | Open | None | The first two are anomalies now, and no unseen set has run since |
@@ -138,7 +138,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | T10 | A replay takes minutes if its requests retry the `INSERT` of a lock row | Open | `open/row-lock` | |
 | T11 | A race in a request that appends to a list without a consumer is queued 5 s later | Scope | None | Within the promised five minutes |
 | T12 | Verdicts and `status` wait while the leader writes a snapshot | Open | None | |
-| T13 | A preview cannot be exported, and needs another occurrence if its worker dies | Open | None | |
+| T13 | A preview cannot be exported, and needs another occurrence if its worker dies | Open | `ReportPreviewTest.previewWhoseJobEndsUndecidedStaysAReportWithoutValues` shows it | [report-without-a-bundle](bugs/report-without-a-bundle.md). The job is now repeated on the new build. A preview still cannot be exported |
 | T14 | After an upgrade from `3e4ec1ee`, 2 of 85 queued signatures stayed `pending` for five minutes | Open | None | |
 | U1 | About half of all real races are only anomalies | Open | `open/undecided/`, `open/stale-answers` | |
 | U2 | Four of the fleet's oversells end as anomalies | Open | `bin/fleet verify --rows 85` | |
@@ -376,15 +376,15 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | messaging-10 | A token in a gRPC metadata message is recorded in clear | Fixed | `ProtobufMessagesTest`, `finds/messaging/grpc-message-metadata` | [grpc-values-without-names](bugs/grpc-values-without-names.md) |
 | messaging-11 | A gRPC password field that the callee's schema lacks is recorded in clear | Fixed | `ProtobufMessagesTest`, `finds/messaging/grpc-newer-field` | [grpc-values-without-names](bugs/grpc-values-without-names.md) |
 | messaging-12 | The agent's header takes a Kafka record over `max.request.size` | Fixed | `SendTest`, `finds/messaging/record-size-limit` | [record-size-limit](bugs/record-size-limit.md) |
-| operations-1 | A double charge is never reported if the service later updates the stored charge | Open | `open/operator/charge-then-description` | [update-taken-for-refund](bugs/update-taken-for-refund.md) |
+| operations-1 | A double charge is never reported if the service later updates the stored charge | Fixed | `WitnessLookupTest`, `finds/operator/charge-then-description` | [update-taken-for-refund](bugs/update-taken-for-refund.md) |
 | operations-2 | A double charge is never replayed after minutes of refunded ones | Fixed | `RecheckTest`, `finds/operator/charge-after-refunded-charges` | [backoff-after-refunds](bugs/backoff-after-refunds.md) |
 | operations-3 | Accepting a duplicate at one third party silences double charges at another | Fixed | `OutcomeTargetTest`, `finds/operator/decision-covers-other-host` | [decision-covers-another-host](bugs/decision-covers-another-host.md) |
 | operations-4 | A backup that a snapshot has overtaken cannot be restored | Fixed | `LogGapTest`, `finds/operator/backup-during-snapshot` | [backup-gap](bugs/backup-gap.md) |
-| operations-5 | A backup from before a controller's replacement does not start | Open | `open/operator/restore-after-replacement`, `open/operator/restore-after-one-replacement` | [restore-with-replaced-voters](bugs/restore-with-replaced-voters.md). It starts after `nodes recover` (`RestoreTest`) |
+| operations-5 | A backup from before a controller's replacement does not start | Fixed | `RestoreTest`, `finds/operator/restore-after-replacement`, `finds/operator/restore-after-one-replacement` | [restore-with-replaced-voters](bugs/restore-with-replaced-voters.md) |
 | operations-6 | One slow layer download stops a worker's replays | Fixed | `RegistryRepositoryTest`, `finds/operator/slow-layer` | [slow-layer-blocks-slots](bugs/slow-layer-blocks-slots.md) |
 | operations-7 | An accepted report of `3e4ec1ee` is `confirmed` and posted again | Fixed | `Format4UpgradeTest`, `finds/operator/upgrade-then-decision` | [decision-on-an-old-report](bugs/decision-on-an-old-report.md) |
 | operations-8 | With a draining collector, one crash stops all ingestion | Fixed | `SecondCopyTest`, `finds/operator/crash-beside-drained`, `finds/operator/drain-without-peer` | [crash-beside-a-drain](bugs/crash-beside-a-drain.md) |
-| operations-9 | A restore brings back ended emitters, which block reports | Open | `open/operator/restore-after-deploy` | [restore-revives-emitters](bugs/restore-revives-emitters.md) |
+| operations-9 | A restore brings back ended emitters, which block reports | Open | None; `finds/operator/restore-after-deploy` passes | [restore-revives-emitters](bugs/restore-revives-emitters.md). Fixed if its host still runs an emitter (`ReplacedCollectorTest`) |
 | operations-10 | A delayed `drain` undoes a later `undrain` | Fixed | `MembershipTest`, `finds/operator/repeated-drain` | [repeated-command](bugs/repeated-command.md) |
 | operations-11 | One invalid `include` file keeps any node from restarting | Fixed | `ConfigurationParserTest`, `finds/operator/restart-with-invalid-include` | [invalid-include-blocks-restarts](bugs/invalid-include-blocks-restarts.md) |
 | overload-2 | A worker's pause leaves a real double charge `inconclusive` for good | Fixed | `SandboxFailureIT.jobThatTimesOutDuringAPauseGetsNoVerdict`, `finds/history/paused-validation`, `finds/history/paused-worker` | [paused-worker](bugs/paused-worker.md) |
@@ -398,7 +398,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | review-6 | Behind a backlog, no refuted class is replayed again | Fixed | `UntestedClassTest` | [refuted-with-untested-classes](bugs/refuted-with-untested-classes.md) |
 | review-7 | A signature is `refuted` although its fourth class was inconclusive | Fixed | `UntestedClassTest` | [refuted-with-untested-classes](bugs/refuted-with-untested-classes.md) |
 | review-8 | A smaller slice refutes a harm that a run has shown | Fixed | `SliceSearchTest` | [slice-clears-what-it-omits](bugs/slice-clears-what-it-omits.md) |
-| review-9 | A report is posted without a schedule if its preview's worker dies and the repeated job is inconclusive | Open | None | Found by reading |
+| review-9 | A report is posted without a schedule if its preview's worker dies and the repeated job is inconclusive | Open | As T13 | [report-without-a-bundle](bugs/report-without-a-bundle.md). It now takes three inconclusive replays (`ReportPreviewTest`) |
 | review-10 | Accesses whose analysis throws count as analyzed | Fixed | `ShardHostTest` | [failed-access-counted-as-analyzed](bugs/failed-access-counted-as-analyzed.md) |
 | review-11 | A witness whose submission is rejected is lost without a count | Fixed | `WaitingAssemblyTest` | [assemblies-block-at-their-head](bugs/assemblies-block-at-their-head.md) |
 | fixes-1 | The agent's Redis probe holds the last `maxclients` slot | Fixed | `ProbeSocketIT`, `host/redis-faults` | [redis-probe-slot](bugs/redis-probe-slot.md) |
@@ -440,7 +440,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | check-1 | Of two merged backups, the older one's decision wins | Fixed | `ForeignRecordsTest`, `finds/operator/merge-older-decision` | [merge-kept-an-older-decision](bugs/merge-kept-an-older-decision.md) |
 | check-2 | A queued, refunded duplicate is reported after the collectors' logs are lost | Fixed | `WitnessLookupTest`, `finds/operator/restore-without-refund` | [refund-lost-in-a-restore](bugs/refund-lost-in-a-restore.md) |
 | check-3 | Merging an older backup brings back a deleted finding | Fixed | `ForeignRecordsTest`, `finds/operator/merge-older-deletion` | [merge-revives-a-deleted-finding](bugs/merge-revives-a-deleted-finding.md) |
-| check-4 | After a node's pause, a client without `revision` gets status 409 | Open | `open/operator/decisions-after-pause` | [conflict-after-a-pause](bugs/conflict-after-a-pause.md) |
+| check-4 | After a node's pause, a client without `revision` gets status 409 | Fixed | `CommandRevisionsTest`, `finds/operator/decisions-after-pause` | [conflict-after-a-pause](bugs/conflict-after-a-pause.md) |
 | check-5 | In a rolling upgrade from `16e159c7`, 15 races were reported late, some after 485 s | Open | `bin/fault-test --scenario upgrade --decisions --events-per-second 1000 --seed 7` | One run at a load average of 130 to 196. Load is the likely cause, but is not shown to be |
 | check-6 | Pools with one URL get the last pool's schema | Fixed | `ServerMonitorIT`, `finds/clients/schema-property` | [schema-of-another-pool](bugs/schema-of-another-pool.md) |
 | check-7 | An oversell is only an anomaly if the Redis user may not run scripts | Fixed | `PreImageSamplerTest.refusedScriptLeavesTheTtlProbes`, `finds/clients/redis-without-scripts` | [ttl-without-scripts](bugs/ttl-without-scripts.md) |
@@ -448,7 +448,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | check-9 | A random Base64 header of a provider vetoes a double charge | Fixed | `DivergentRepliesTest`, `finds/slices/base64-header` | [base64-id-vetoes-a-report](bugs/base64-id-vetoes-a-report.md) |
 | check-10 | A branch of the org.json parser makes an oversell an anomaly | Fixed | `ComparisonTransformerTest` | [parser-branch-is-a-reaction](bugs/parser-branch-is-a-reaction.md) |
 | check-11 | An oversell is only an anomaly if its reply holds the stock, and its code branches on that number for a log line | Open | `open/slices/sold-out-log` | [log-branch-is-a-reaction](bugs/log-branch-is-a-reaction.md) |
-| check-12 | A double charge is only an anomaly if its replies share a merchant's id | Open | `open/slices/merchant-id` | [shared-id-is-one-receipt](bugs/shared-id-is-one-receipt.md) |
+| check-12 | A double charge is only an anomaly if its replies share a merchant's id | Fixed | `ThirdPartyRepeatTest`, `finds/slices/merchant-id` | [shared-id-is-one-receipt](bugs/shared-id-is-one-receipt.md) |
 | check-13 | No test covers the choice of the leader's bulk queues, `CpuSaturation`, or the analysis backlog's bound in seconds | Open | None | [review-of-controller-tests](review-of-controller-tests.md) |
 | check-14 | A reader's probe that gets no response gives a false report | Fixed | `ProbeRunnerTest` | [unanswered-probe](bugs/unanswered-probe.md) |
 | check-15 | A run may end while a process opens its first store connection | Open | None | [unanswered-probe](bugs/unanswered-probe.md) |
@@ -478,7 +478,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | frameworks-16 | A short lease whose end a PostgreSQL routine or view tests by `now()` is `fixed` | Open | `open/frameworks/routine-lease` | [database-clock-stands-still](bugs/database-clock-stands-still.md) |
 | overload-1 | An inconclusive recheck leaves a refunded duplicate a report | Fixed | `RecheckTest`, `finds/history/paused-recheck` | [refund-search-comes-too-late](bugs/refund-search-comes-too-late.md) |
 | overload-3 | After a controller outage of over two minutes, its double charges are only anomalies | Fixed | `RetentionTest`, `finds/history/controller-outage` | [refund-search-comes-too-late](bugs/refund-search-comes-too-late.md) |
-| upgrades-7 | A double charge that waits 105 s in the queue before the switch to format 5 is only an anomaly | Open | None | [refund-search-comes-too-late](bugs/refund-search-comes-too-late.md) |
+| upgrades-7 | A double charge that waits 105 s in the queue before the switch to format 5 is only an anomaly | No possible fix | `open/operator/charge-queued-in-upgrade` | [refund-search-comes-too-late](bugs/refund-search-comes-too-late.md) |
 
 ## Leads
 

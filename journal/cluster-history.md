@@ -33,7 +33,7 @@ A backup under other node ids takes the same path, because Ratis cannot rename v
 
 ## Limits
 
-- Nodes, emitters and counts are not merged. The running ones register again, so windows no longer wait for an emitter that was silent in the backup.
+- Nodes and emitters are not merged, and counts only for registered emitters. The running ones register again, so windows no longer wait for an emitter that was silent in the backup.
 - A branch that a restore of all controllers has abandoned has the same first term. It is set aside and not merged, because the restore may have been meant to undo it.
 - Two histories that both began on a release up to `16e159c7` have term 1, and cannot be told apart.
 - A merge holds the backup's state on the heap beside the running one.

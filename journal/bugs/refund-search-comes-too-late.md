@@ -12,5 +12,5 @@
 - **Seen at full size:** A generated candidate whose call could not be decoded made its search fail every 5 s for 20 minutes. Such a search now ends without a result (`RecheckTest.searchOfAMalformedCandidateIsNotRepeated`).
 - **What failed:** Delaying every large deletion of the log by 12 s. It also kept the log of a class that had expired, which `RetentionTest` forbids, and gave little time.
 - **Cost:** After an outage, or a late candidate with a repeated call, the log shrinks 30 s later.
-- **Still open:** A job that waits for over 105 s before the switch to format 5 has no search, and its logs are gone. It is an anomaly until its race recurs.
+- **Still open:** A job that waits for over 105 s before the switch to format 5 has no search, and its logs are gone. It is an anomaly until its race recurs. No fix is possible: `16e159c7` stores the same bytes for that job whether or not a refund followed, and has deleted the only record of one.
 - **Tests:** `RecheckTest.repeatedCallWithoutAnAnomalyAndAJobFromFormat4GetTheirSearch` and `inconclusiveRecheckIsRepeatedTwice`, `WitnessLookupTest.callsOfOneRouteThatShareAnIdMayBeDuplicates`, `RetentionTest.logOutlastsAControllerOutageLongEnoughForASearch`.

@@ -4,6 +4,8 @@
 - **How it showed:** Two requests charged one invoice, and the service later set the stored charge's description by `POST /v1/charges/ID`. Nothing was refunded, and the finding was an unposted anomaly. A `POST` that is declared a `query` has the same effect (proofs-9).
 - **Cause, from reading:** `OffsettingCalls` takes every route other than a `GET` that names only one effect's id for an offset, also one that follows every undisputed charge.
 - **Fix:** A declared `query` offsets nothing (`WitnessLookupTest.declaredQueryOffsetsNothing`).
-- **Still open:** An undeclared update. In the case, `POST /v1/charges/ID` follows one of two charges, exactly as a provider's cancellation at that path would, so only the body's meaning tells them apart.
-  Whether the call names the stored id does not: a reconciler that refunds the later charge names the stored one too. Undisputed charges with the same later call would be evidence, and the case has none.
-- **Case:** `open/operator/charge-then-description`, and `finds/proofs/status-query`, which passes.
+- **An undeclared update:** `POST /v1/charges/ID` follows one of two charges, exactly as a provider's cancellation at that path would. Whether the call names the stored id does not tell them apart, and the case has no undisputed charges to compare with.
+  The provider's reply does: it shows the resource again. A call to the effect's own address that sends only text, and whose reply repeats every field of the effect's reply and adds only that text, offsets nothing (`WitnessLookupTest.updateOffsetsNothingIfItsReplyShowsTheChargeAsBefore`).
+- **Cost:** A provider that takes `{"action": "cancel"}` at that address, and still answers with the old status, would leave a report.
+- **What remains:** An update with a number or a flag, or a reply with a new timestamp, still counts as a possible offset unless it is declared a `query`.
+- **Case:** `finds/operator/charge-then-description` and `finds/proofs/status-query`.

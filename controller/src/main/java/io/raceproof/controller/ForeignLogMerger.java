@@ -55,7 +55,8 @@ final class ForeignLogMerger {
     void submitCommand(byte[] command) throws IOException;
   }
 
-  private record Entry(StateCommand.MergeRecord command, List<BlobId> blobIds) {}
+  /** Commands that one batch must hold together. */
+  private record Entry(List<StateCommand> commands, List<BlobId> blobIds) {}
 
   ForeignLogMerger(
       ForeignLog log, BlobStore localBlobs, BlobStore replicatedBlobs, CommandSink leader) {
@@ -98,24 +99,39 @@ final class ForeignLogMerger {
     state.applyCommand(new StateCommand.UpgradeFormat().encode());
     List<Entry> entries = new ArrayList<>();
     ForeignRecords.listPrerequisites(state)
-        .forEach(merge -> entries.add(new Entry(merge, List.of())));
-    for (Report report : state.getReports().listReports()) {
-      entries.add(new Entry(new StateCommand.MergeReport(report), report.listBlobIds()));
-    }
+        .forEach(merge -> entries.add(new Entry(List.of(merge), List.of())));
     Instant now = Instant.now();
-    for (SignatureHistory history : state.getSignatures().listHistories()) {
-      List<Job> jobs = state.getJobs().listGroupJobs(history.getId());
-      Report.ProofSummary proof =
-          history.findReport(state.getReports()).map(Report::getProof).orElse(null);
-      entries.add(
-          new Entry(
-              new StateCommand.MergeSignature(history, proof, jobs, now),
-              Stream.concat(
-                      jobs.stream(), history.listKeptCandidates().stream().map(KeptCandidate::job))
-                  .map(Job::candidate)
-                  .toList()));
+    for (Report report : state.getReports().listReports()) {
+      List<StateCommand> commands = new ArrayList<>(List.of(new StateCommand.MergeReport(report)));
+      List<BlobId> blobIds = new ArrayList<>(report.listBlobIds());
+      if (report.isMinimizing(state.getJobs())) {
+        // A preview without its job would be posted without a bundle.
+        Entry signature =
+            createEntry(
+                state,
+                state.getSignatures().getHistory(report.getProof().witness().signature()),
+                now);
+        commands.addAll(signature.commands);
+        blobIds.addAll(signature.blobIds);
+      }
+      entries.add(new Entry(commands, blobIds));
     }
+    state
+        .getSignatures()
+        .listHistories()
+        .forEach(history -> entries.add(createEntry(state, history, now)));
     return entries;
+  }
+
+  private static Entry createEntry(ControllerState state, SignatureHistory history, Instant now) {
+    List<Job> jobs = state.getJobs().listGroupJobs(history.getId());
+    Report.ProofSummary proof =
+        history.findReport(state.getReports()).map(Report::getProof).orElse(null);
+    return new Entry(
+        List.of(new StateCommand.MergeSignature(history, proof, jobs, now)),
+        Stream.concat(jobs.stream(), history.listKeptCandidates().stream().map(KeptCandidate::job))
+            .map(Job::candidate)
+            .toList());
   }
 
   /** Commits a prefix of {@code entries}, and returns its length. */
@@ -123,18 +139,21 @@ final class ForeignLogMerger {
     List<byte[]> commands = new ArrayList<>();
     int byteCount = 0;
     List<BlobId> blobIds = new ArrayList<>();
-    while (commands.size() < entries.size()
+    int entryCount = 0;
+    while (entryCount < entries.size()
         && byteCount < MAX_BATCH_BYTES
         && blobIds.size() < MAX_BATCH_BLOB_COUNT) {
-      Entry entry = entries.get(commands.size());
-      byte[] command = entry.command().encode();
-      commands.add(command);
-      byteCount += command.length;
+      Entry entry = entries.get(entryCount++);
+      for (StateCommand command : entry.commands()) {
+        byte[] encoded = command.encode();
+        commands.add(encoded);
+        byteCount += encoded.length;
+      }
       blobIds.addAll(entry.blobIds());
     }
     replicateBlobs(blobIds);
     leader.submitCommand(StateCommand.encodeBatch(commands));
-    return commands.size();
+    return entryCount;
   }
 
   /** Returns once all are durable on a majority. */

@@ -10,6 +10,7 @@ import io.raceproof.protocol.finding.Assessment;
 import io.raceproof.protocol.finding.OutcomeKey;
 import io.raceproof.protocol.finding.ProofKind;
 import io.raceproof.protocol.http.HttpHeader;
+import io.raceproof.testsupport.KnownBug;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -63,6 +64,23 @@ class ProofsTest {
   }
 
   @Test
+  void separatesTheWordsOfAKeyThatHasAnotherId() {
+    OutcomeKey views = assessAdditions("views", "tally:views:7", List.of("30", "50")).outcomeKey();
+    OutcomeKey credits =
+        assessAdditions("credits", "tally:credits:7", List.of("30", "50")).outcomeKey();
+
+    assertThat(views.isSameOutcome(credits)).isFalse();
+    assertThat(views.withoutKeyTargets()).isEqualTo(credits.withoutTargets());
+  }
+
+  @Test
+  @KnownBug("word-as-only-id")
+  void separatesTheWordsOfAKeyWithoutAnotherId() {
+    assertThat(assessAdditions("views", List.of("30", "50")).outcomeKey())
+        .isNotEqualTo(assessAdditions("credits", List.of("30", "50")).outcomeKey());
+  }
+
+  @Test
   void givesOneOutcomeKeyToEveryUserWhomAStoredWordNames() {
     assertThat(
             Stream.of("alpha", "bravo")
@@ -85,7 +103,10 @@ class ProofsTest {
   }
 
   private static Assessment assessAdditions(String name, List<String> amounts) {
-    String key = "total:" + name;
+    return assessAdditions(name, "total:" + name, amounts);
+  }
+
+  private static Assessment assessAdditions(String name, String key, List<String> amounts) {
     ModelScenario scenario =
         ModelScenario.createTwin("two additions")
             .withValue(key, 0)

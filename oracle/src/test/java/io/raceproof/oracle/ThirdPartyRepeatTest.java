@@ -30,6 +30,8 @@ class ThirdPartyRepeatTest {
         "pay:800# | {'reference':'o7'} | {'id':'ch_8f3a2c0'} | CLEARED",
         "pay:800# | {'reference':'o7'} | {'id':'ch_8f3a2c#'} | INCONCLUSIVE",
         "pay:80  | {'order':'o7'} | {'id':'ch_8f3a2c0','request_id':'req_77c1#'} | ANOMALY",
+        "pay:80  | {'order':'o7'} | {'charge_id':'ch_8f3a2c#','merchant_id':'m_48213'} | PROVEN",
+        "pay:80  | {'order':'o7'} | {'chargeId':'ch_8f3a2c0','requestId':'req_77c1#'} | ANOMALY",
         "pay:80  | {'order':'o7'} | {'charge':'ch_8f3a2c0','log':'77c1#'} | ANOMALY",
         "pay:80  | {'order':'o7'} | {'id':'ch_8f3a2c#','account':'acct_77c1d0'} | PROVEN",
         "pay:80  | {'order':'o7'} | {'charges':[{'id':'ch_8f3a2c0','log':'77c1#'}]} | ANOMALY",

@@ -49,6 +49,7 @@ public final class EmitterProber {
       probes.put(target, probe);
       scheduler.scheduleTask(0, probe::openConnection);
     }
+    probe.answered |= answerRecorded && !probe.filtered;
     probe.answerRecorded = answerRecorded;
     probe.expiryMicros = scheduler.getMonotonicMicros() + UNASSIGNED_LIFETIME_MICROS;
   }
@@ -85,6 +86,7 @@ public final class EmitterProber {
   private final class Probe implements LivenessProbe.Listener {
     private final ProbeTarget target;
     private boolean answered;
+    private boolean filtered;
     private long retryMicros = MIN_RETRY_MICROS;
     boolean answerRecorded;
     long expiryMicros;
@@ -112,6 +114,7 @@ public final class EmitterProber {
     @Override
     public void onFiltered() {
       answered = false;
+      filtered = true;
     }
 
     @Override

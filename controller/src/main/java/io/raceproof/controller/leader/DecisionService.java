@@ -1,5 +1,6 @@
 package io.raceproof.controller.leader;
 
+import io.raceproof.controller.raft.NoLeaderException;
 import io.raceproof.controller.state.ControllerState;
 import io.raceproof.controller.state.RevisionTable;
 import io.raceproof.controller.state.StateCommand;
@@ -49,6 +50,11 @@ final class DecisionService implements DecisionStore {
   public void decideOutcomeOnce(String outcomeId, Decision decision, String reason, long revision)
       throws IOException {
     if (!access.readLinearizable(state -> state.hasFormat(4))) {
+      if (access.callLocked(state -> state.getReports().listReports().isEmpty())) {
+        // Controllers that have started empty enable the current format within a second.
+        throw new NoLeaderException(
+            "the controllers have not enabled state format 4 yet; repeat the command");
+      }
       throw new IllegalArgumentException(
           "decisions need controller state format 4; upgrade or remove the remaining voters first");
     }

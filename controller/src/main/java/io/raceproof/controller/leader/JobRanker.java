@@ -83,6 +83,9 @@ record JobRanker(
   }
 
   private JobTier selectTier(ControllerState state, SignatureHistory history, Job job) {
+    if (state.getReports().isPreviewJob(job)) {
+      return JobTier.NEW_ANOMALY;
+    }
     if (recent.hasReport(state, job)) {
       return JobTier.REPORTED;
     }

@@ -75,7 +75,8 @@ final class RecheckScheduler {
               }
             } else if (EpochMicros.toInstant(recheck.job().witness().endMicros()).isBefore(cutoff)
                 && !(report.isDuplicateEffect()
-                    && state.getLaterCalls().awaitsSearch(recheck.job().witness()))) {
+                    && state.getLaterCalls().awaitsSearch(recheck.job().witness()))
+                && !awaitsHolders(state, report, recheck, cutoff)) {
               due.add(
                   new DueRecheck(
                       report.getId(),
@@ -94,6 +95,16 @@ final class RecheckScheduler {
     if (!queuedIds.isEmpty() || !droppedIds.isEmpty()) {
       access.commitCommand(new StateCommand.UpdateRechecks(queuedIds, droppedIds, now));
     }
+  }
+
+  /** Only absent collectors may know the job that repairs the race. A refund needs no reader. */
+  private static boolean awaitsHolders(
+      ControllerState state, Report report, Recheck recheck, Instant cutoff) {
+    return !report.isDuplicateEffect()
+        && EpochMicros.toInstant(recheck.job().witness().endMicros())
+            .plus(MAX_SITE_WAIT)
+            .isAfter(cutoff)
+        && state.getMembership().mayLackExamples();
   }
 
   private boolean knowsAllSites(Instant now) throws IOException {

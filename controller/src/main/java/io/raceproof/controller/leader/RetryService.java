@@ -29,7 +29,6 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Replays a kept candidate again once a declaration, a catalog entry or a reader that its verdict
@@ -44,6 +43,9 @@ final class RetryService implements ReaderRegistry {
 
   /** Collectors sample a job again after 2 minutes, and must then receive that run. */
   private static final Duration JOB_EXAMPLE_DELAY = Duration.ofSeconds(130);
+
+  /** A worker may still miss a collector that the leader sees. */
+  private static final Duration READER_RETRY_INTERVAL = Duration.ofMinutes(2);
 
   private final StateAccess access;
   private final NodeService nodes;
@@ -60,6 +62,9 @@ final class RetryService implements ReaderRegistry {
    * one retry of it.
    */
   private Map<BlobId, Integer> comparedCounts = new HashMap<>();
+
+  /** The recent retries of candidates that lacked readers. Only the maintenance thread uses it. */
+  private final Map<BlobId, Instant> readerRetryTimes = new HashMap<>();
 
   private final UndecidedReruns undecidedReruns = new UndecidedReruns();
 
@@ -116,6 +121,7 @@ final class RetryService implements ReaderRegistry {
     if (!reportIds.isEmpty()) {
       access.commitCommand(new StateCommand.EnqueueReruns(reportIds, access.getTime()));
     }
+    readerRetryTimes.values().removeIf(access.getTime().minus(READER_RETRY_INTERVAL)::isAfter);
     List<KeptCandidate> idle = new ArrayList<>();
     List<KeptCandidate> queued = new ArrayList<>();
     List<BlobId> replayedIds = new ArrayList<>();
@@ -140,6 +146,7 @@ final class RetryService implements ReaderRegistry {
                     : idle)
                 .add(
                     hasUntestedRepair(state, history, kept, sampledBefore)
+                            || hasRegainedReaders(state, kept)
                         ? kept.withStage(KeptCandidate.Stage.RETRY_DUE)
                         : kept);
           }
@@ -155,6 +162,10 @@ final class RetryService implements ReaderRegistry {
             idle, queued, replayedIds, deployed, access.callLocked(state -> state.hasFormat(4)));
     if (!signatureIds.isEmpty()) {
       access.commitCommand(new StateCommand.EnqueueRetries(signatureIds, access.getTime()));
+      idle.stream()
+          .filter(kept -> kept.reason().equals(Assessment.ABSENT_READERS_REASON))
+          .filter(kept -> signatureIds.contains(kept.job().groupId()))
+          .forEach(kept -> readerRetryTimes.put(kept.job().candidate(), access.getTime()));
     }
   }
 
@@ -176,14 +187,16 @@ final class RetryService implements ReaderRegistry {
                     proof.witness().equals(kept.job().witness())
                         && ((proof.getOutcomeKey().hasUntestedRepair()
                                 && proof.provenAt().isBefore(sampledBefore))
-                            || (lackedReaders(proof.assessment())
-                                && state.getMembership().listAbsentHolders().size() < 2)))
+                            || (Assessment.lacksReaders(proof.assessment())
+                                && !state.getMembership().mayLackExamples())))
             .isPresent();
   }
 
-  private static boolean lackedReaders(@Nullable Assessment assessment) {
-    return assessment != null
-        && Assessment.ABSENT_READERS_REASON.equals(assessment.unwitnessedReason());
+  /** Whether the last replay of {@code kept} lacked collectors that are no longer absent. */
+  private boolean hasRegainedReaders(ControllerState state, KeptCandidate kept) {
+    return kept.reason().equals(Assessment.ABSENT_READERS_REASON)
+        && !state.getMembership().mayLackExamples()
+        && !readerRetryTimes.containsKey(kept.job().candidate());
   }
 
   private synchronized List<String> selectOutdated(

@@ -19,6 +19,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,6 +34,9 @@ public final class RaftNode implements Consensus, Closeable {
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
   private static final long REOPEN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final int TIMEOUTS_PER_SCRUB = 10;
+
+  /** Lets the other controllers see this one's log before it is merged. */
+  private static final long RESTORE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(8);
 
   private final RaftSettings settings;
   private final PeerTransport transport;
@@ -52,6 +56,9 @@ public final class RaftNode implements Consensus, Closeable {
       Executors.newCachedThreadPool(task -> DaemonThreads.createThread("raft-probe", task));
   private volatile Replica replica;
   private long openedAtNanos = System.nanoTime();
+
+  /** When {@link #isRestoreOfAll} first held for the current log. */
+  private @Nullable Long restoreSeenNanos;
 
   public RaftNode(RaftSettings settings, PeerTransport transport, ReplicatedState state)
       throws IOException {
@@ -114,6 +121,7 @@ public final class RaftNode implements Consensus, Closeable {
     }
     replica.close();
     foreignLog.takeOwnLog(reason);
+    restoreSeenNanos = null;
     replica = openNewLog();
   }
 
@@ -278,6 +286,7 @@ public final class RaftNode implements Consensus, Closeable {
         replica = new Replica(settings, transport, state);
         return;
       }
+      overrideAfterRestore(peers);
       if (replica.getGate().isOverridden() && hasReplacedMajority(peers)) {
         if (collectRunningIds(peers).containsAll(listConfiguredIds())) {
           replaceForeignLog("most of its voters " + listStoredVoterIds() + " have been replaced");
@@ -290,6 +299,7 @@ public final class RaftNode implements Consensus, Closeable {
         LOG.info("{} recovered at {}", settings.nodeId(), replica.getStatus().lastEntry());
       }
     } else {
+      restoreSeenNanos = null;
       Set<String> voterIds =
           replica.getStatus().voters().stream().map(Voter::id).collect(Collectors.toSet());
       replica.getRpc().forgetRemovedVoters(voterIds);
@@ -298,6 +308,34 @@ public final class RaftNode implements Consensus, Closeable {
       }
       formerVoters.recordGroup(voterIds);
     }
+  }
+
+  /** A restore of all listed controllers has already given up what only replaced voters hold. */
+  private void overrideAfterRestore(List<VoterStatus> peers) {
+    if (restoreSeenNanos == null) {
+      restoreSeenNanos = isRestoreOfAll(peers) ? System.nanoTime() : null;
+    } else if (System.nanoTime() - restoreSeenNanos >= RESTORE_DELAY_NANOS
+        && !replica.getGate().isOverridden()) {
+      LOG.warn(
+          "{} does not wait for the replaced ones of {}: all listed controllers hold one backup",
+          settings.nodeId(),
+          listStoredVoterIds());
+      replica.getGate().overrideQuorum();
+    }
+  }
+
+  /**
+   * Whether exactly the listed controllers run, and all wait with the same log. One of them is no
+   * voter of that log, and so can have it only from a backup.
+   */
+  private boolean isRestoreOfAll(List<VoterStatus> peers) {
+    VoterStatus local = replica.getStatus();
+    List<String> storedIds = listStoredVoterIds();
+    return !storedIds.isEmpty()
+        && !storedIds.containsAll(listConfiguredIds())
+        && collectRunningIds(peers).equals(Set.copyOf(listConfiguredIds()))
+        && peers.stream()
+            .allMatch(peer -> !peer.recovered() && peer.lastEntry().equals(local.lastEntry()));
   }
 
   /**

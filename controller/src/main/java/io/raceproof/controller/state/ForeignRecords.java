@@ -3,7 +3,7 @@ package io.raceproof.controller.state;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The records of another history that refer to no blob, and that its findings depend on. */
+/** The records of another history that refer to no blob. */
 public final class ForeignRecords {
   private ForeignRecords() {}
 
@@ -32,6 +32,11 @@ public final class ForeignRecords {
         .getLaterCalls()
         .getAllResults()
         .forEach((id, results) -> records.add(new StateCommand.MergeLaterCalls(id, results)));
+    Roster roster = foreign.getRoster();
+    roster.listEntries().stream()
+        .flatMap(entry -> roster.findSavedProgress(entry.getEmitterId()).stream())
+        .map(StateCommand.MergeProgress::new)
+        .forEach(records::add);
     return records;
   }
 }

@@ -10,6 +10,7 @@ import java.util.Map;
  *
  * @param state {@code INCONCLUSIVE}, {@code BENIGN}, or {@code CONFIRMED} for a proof that {@link
  *     Report#isRevisable}
+ * @param reason for {@code CONFIRMED}, empty unless its replay lacked the examples of collectors
  * @param remedy empty unless {@code state} is {@code INCONCLUSIVE}
  */
 public record KeptCandidate(

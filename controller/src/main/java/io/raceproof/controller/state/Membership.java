@@ -73,6 +73,11 @@ public final class Membership {
         .toList();
   }
 
+  /** Whether both copies of a reader's example may be absent. */
+  public boolean mayLackExamples() {
+    return listAbsentHolders().size() > 1;
+  }
+
   public ClusterMap getMap() {
     return map;
   }

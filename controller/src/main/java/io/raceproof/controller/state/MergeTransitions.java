@@ -29,6 +29,8 @@ final class MergeTransitions {
       mergeDeletion(deletion);
     } else if (record instanceof StateCommand.MergeLaterCalls merge) {
       state.getLaterCalls().addForeignResults(merge.occurrenceId(), merge.results());
+    } else if (record instanceof StateCommand.MergeProgress merge) {
+      state.getRoster().mergeProgress(merge.progress());
     } else if (record instanceof StateCommand.MergeReport merge) {
       if (!isDeleted(merge.report().getProof())) {
         state.getReports().addForeignReport(merge.report());
@@ -108,11 +110,22 @@ final class MergeTransitions {
       report.ifPresent(merge.history()::attachReport);
     }
     JobTable jobs = state.getJobs();
+    List<Report> previews =
+        state.getReports().listReports().stream()
+            .filter(other -> other.isPreview() && other.isOpen() && !other.isMinimizing(jobs))
+            .toList();
     for (Job job : merge.jobs()) {
+      Optional<Report> preview =
+          previews.stream()
+              .filter(other -> other.getProof().witness().equals(job.witness()))
+              .findFirst();
       if (known == null
+          || preview.isPresent()
           || (known.getClassHistory(job.witness()).isUntested()
               && jobs.countClassJobs(id, job.witnessClass()) == 0)) {
-        jobs.addJob(job.withIds(jobs.allocateJobId(merge.at()), id));
+        Job added = job.withIds(jobs.allocateJobId(merge.at()), id);
+        jobs.addJob(added);
+        preview.ifPresent(found -> state.getReports().setPreviewJob(found, added));
       }
     }
     signatures.evictByState(jobs, merge.at());

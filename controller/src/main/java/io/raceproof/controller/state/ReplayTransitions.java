@@ -190,6 +190,8 @@ final class ReplayTransitions {
     }
     if (!(command.verdict() instanceof Verdict.Inconclusive)) {
       closePreview(job, command.verdict().describeReason());
+    } else if (hasFormat5) {
+      repeatPreviewJob(job, command.at());
     }
     boolean retry = signatures.isRetry(job);
     boolean firstReplay = history.getClassHistory(job.witness()).isUntested();
@@ -214,6 +216,17 @@ final class ReplayTransitions {
                 && !holdsProof(history))) {
           withdrawUnlessProven(report, benign.reason());
         }
+      }
+    }
+  }
+
+  /** The failure may be transient, or be that of a build which production has replaced. */
+  private void repeatPreviewJob(Job failed, Instant at) {
+    for (Report report : reports.listReports()) {
+      if (report.tryRepeatPreview(failed)) {
+        Job repetition = failed.toRetry(jobs.allocateJobId(at), at);
+        jobs.addJob(repetition);
+        reports.setPreviewJob(report, repetition);
       }
     }
   }
@@ -301,7 +314,8 @@ final class ReplayTransitions {
     if (hasFormat4) {
       removeUnprovenRetries(history);
     }
-    signatures.updateHistory(history, () -> history.recordProof(job, command, shownWitness));
+    signatures.updateHistory(
+        history, () -> history.recordProof(job, command, shownWitness, hasFormat5));
     history.attachReport(addProof(job, command, rechecks.applyAssessment(job, assessment)));
     closePreview(job, "it proved another outcome");
     for (Job queued : jobs.listGroupJobs(history.getId())) {

@@ -46,6 +46,8 @@ import org.jspecify.annotations.Nullable;
 public final class Report {
   private static final int MAX_CONTESTED_KEYS = 64;
 
+  private static final int MAX_PREVIEW_REPETITION_COUNT = 2;
+
   private final String id;
 
   /** One contested key of each key pattern, so that a suppression must cover all of them. */
@@ -97,6 +99,10 @@ public final class Report {
   /** While this has only a {@link ProofPreview}, the job that sent it; otherwise null. */
   @JsonInclude(JsonInclude.Include.NON_NULL)
   private @Nullable Long previewJobId;
+
+  /** How often that job has been repeated after an inconclusive verdict. */
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  private int previewRepetitionCount;
 
   private String rerunNote = "";
   private String lateEvidence = "";
@@ -440,6 +446,36 @@ public final class Report {
     if (isOpen() && Objects.equals(previewJobId, endedJob.id())) {
       status = ReportStatus.BENIGN_UNDECIDED;
       rerunNote = "its replay was repeated with another result: " + reason;
+    }
+  }
+
+  @Nullable Long getPreviewJobId() {
+    return previewJobId;
+  }
+
+  /** Counts a repetition of {@code failedJob}, unless this is not its preview or has had enough. */
+  boolean tryRepeatPreview(Job failedJob) {
+    boolean repeats =
+        isOpen()
+            && Objects.equals(previewJobId, failedJob.id())
+            && previewRepetitionCount < MAX_PREVIEW_REPETITION_COUNT;
+    previewRepetitionCount += repeats ? 1 : 0;
+    return repeats;
+  }
+
+  void setPreviewJobId(long jobId) {
+    previewJobId = jobId;
+  }
+
+  /** Takes the proof of {@code other}, the same variant in another history, if only it has one. */
+  void adoptBundle(Report other) {
+    if (isOpen()
+        && !hasBundle()
+        && other.isOpen()
+        && other.hasBundle()
+        && other.proof.getStrength() >= proof.getStrength()) {
+      restoreProof(other.proof);
+      previewJobId = null;
     }
   }
 

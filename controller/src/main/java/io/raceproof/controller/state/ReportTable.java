@@ -1,5 +1,6 @@
 package io.raceproof.controller.state;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.raceproof.protocol.codec.Hashing;
 import java.util.Collection;
 import java.util.Collections;
@@ -10,8 +11,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +35,9 @@ public final class ReportTable {
   private final DeliveryTable deliveries = new DeliveryTable();
   private StateCommand.@Nullable DelayPosts postDelay;
 
+  /** A cache, because each job's rank needs it. It may hold the ids of jobs that have ended. */
+  @JsonIgnore private @Nullable Set<Long> previewJobIds;
+
   /** Returns the last delay that the receiver of the reports' announcements requested. */
   public Optional<StateCommand.DelayPosts> findPostDelay() {
     return Optional.ofNullable(postDelay);
@@ -50,6 +56,23 @@ public final class ReportTable {
         && reports.values().stream()
             .flatMap(report -> report.findRecheck().stream())
             .anyMatch(recheck -> recheck.queued() && recheck.hasWitness(job.witness()));
+  }
+
+  /** Whether a report lacks its bundle until {@code job} has run. */
+  public boolean isPreviewJob(Job job) {
+    if (previewJobIds == null) {
+      previewJobIds =
+          reports.values().stream()
+              .map(Report::getPreviewJobId)
+              .filter(Objects::nonNull)
+              .collect(Collectors.toSet());
+    }
+    return previewJobIds.contains(job.id());
+  }
+
+  void setPreviewJob(Report report, Job job) {
+    report.setPreviewJobId(job.id());
+    previewJobIds = null;
   }
 
   public Collection<Report> listReports() {
@@ -123,6 +146,7 @@ public final class ReportTable {
   }
 
   private Report addReport(Report report) {
+    previewJobIds = null;
     reports.put(report.getId(), report);
     reportIdsByCause.put(report.getId(), report.getId());
     return report;
@@ -136,7 +160,10 @@ public final class ReportTable {
             .orElse(foreign)
             .getGroupId();
     List<Report> group = listGroup(groupId);
-    if (group.size() < MAX_GROUP_SIZE && group.stream().noneMatch(foreign::isSameVariant)) {
+    Optional<Report> same = group.stream().filter(foreign::isSameVariant).findFirst();
+    if (same.isPresent()) {
+      same.get().adoptBundle(foreign);
+    } else if (group.size() < MAX_GROUP_SIZE) {
       addReport(
           foreign.copyAs(group.isEmpty() ? groupId : groupId + "-" + (group.size() + 1), groupId));
     }

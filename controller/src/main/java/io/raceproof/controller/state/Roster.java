@@ -232,10 +232,20 @@ public final class Roster {
     version++;
   }
 
+  /** Counts the events that either {@code progress} or the saved one has as analyzed. */
+  void mergeProgress(EmitterProgress progress) {
+    if (entries.containsKey(progress.emitterId())) {
+      savedProgress.merge(progress.emitterId(), progress, EmitterProgress::mergeWith);
+    }
+  }
+
   void saveProgress(
       List<EmitterProgress> updates, Instant now, boolean upgraded, boolean hasFormat5) {
     for (EmitterProgress progress : updates) {
-      if (entries.containsKey(progress.emitterId())) {
+      if (hasFormat5) {
+        // The leader may have read the saved progress before a backup's was merged into it.
+        mergeProgress(progress);
+      } else if (entries.containsKey(progress.emitterId())) {
         savedProgress.put(progress.emitterId(), progress);
       }
     }

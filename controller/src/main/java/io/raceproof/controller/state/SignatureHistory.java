@@ -380,7 +380,11 @@ public final class SignatureHistory {
   }
 
   /** Keeps the candidate of {@code shownWitness}, whose key a declaration may treat otherwise. */
-  void recordProof(Job job, StateCommand.ConfirmJob command, @Nullable Witness shownWitness) {
+  void recordProof(
+      Job job,
+      StateCommand.ConfirmJob command,
+      @Nullable Witness shownWitness,
+      boolean hasFormat5) {
     ClassHistory history = getClassHistory(job.witness());
     classes.remove(history);
     classes.add(history.withReplay(command.at().toEpochMilli(), /* undecided= */ false));
@@ -392,7 +396,9 @@ public final class SignatureHistory {
           new KeptCandidate(
               job,
               FindingState.CONFIRMED,
-              "",
+              hasFormat5 && Assessment.lacksReaders(command.proof().assessment())
+                  ? Assessment.ABSENT_READERS_REASON
+                  : "",
               "",
               command.buildFingerprints(),
               command.inputs(),

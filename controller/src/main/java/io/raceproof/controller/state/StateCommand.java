@@ -67,6 +67,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = StateCommand.MergeDeletion.class, name = "merge_deletion"),
   @JsonSubTypes.Type(value = StateCommand.MergeUndo.class, name = "merge_undo"),
   @JsonSubTypes.Type(value = StateCommand.MergeLaterCalls.class, name = "merge_later_calls"),
+  @JsonSubTypes.Type(value = StateCommand.MergeProgress.class, name = "merge_progress"),
   @JsonSubTypes.Type(value = StateCommand.MergeReport.class, name = "merge_report"),
   @JsonSubTypes.Type(value = StateCommand.MergeSignature.class, name = "merge_signature"),
   @JsonSubTypes.Type(value = StateCommand.SaveLaterCalls.class, name = "save_later_calls"),
@@ -266,6 +267,8 @@ public sealed interface StateCommand {
   record MergeDeletion(String id, Instant at) implements MergeRecord {}
 
   record MergeLaterCalls(String occurrenceId, List<LaterCalls> results) implements MergeRecord {}
+
+  record MergeProgress(EmitterProgress progress) implements MergeRecord {}
 
   record MergeReport(Report report) implements MergeRecord {}
 

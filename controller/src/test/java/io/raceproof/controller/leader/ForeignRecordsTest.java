@@ -2,15 +2,23 @@ package io.raceproof.controller.leader;
 
 import static io.raceproof.controller.leader.StateDeterminismTest.writeSnapshot;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.raceproof.controller.state.ForeignRecords;
+import io.raceproof.controller.state.Report;
 import io.raceproof.controller.state.ReportTable;
 import io.raceproof.controller.state.SignatureHistory;
 import io.raceproof.controller.state.StateCommand;
+import io.raceproof.protocol.batch.EmitterLedger;
 import io.raceproof.protocol.cluster.DecisionStore;
+import io.raceproof.protocol.cluster.EmitterProgress;
+import io.raceproof.protocol.cluster.EmitterRegistration;
+import io.raceproof.protocol.cluster.EventRange;
 import io.raceproof.protocol.cluster.FindingStore;
 import io.raceproof.protocol.cluster.LaterCalls;
+import io.raceproof.protocol.cluster.ReplayJob;
 import io.raceproof.protocol.cluster.RevisionSource;
+import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.finding.Decision;
 import io.raceproof.protocol.finding.FindingState;
 import io.raceproof.protocol.witness.Witness;
@@ -95,6 +103,62 @@ class ForeignRecordsTest {
     assertThat(running.listFindings()).isEqualTo(foreign.listFindings());
   }
 
+  @Test
+  void mergedPreviewWaitsForItsJobOrForTheProofInALaterBackup() throws IOException {
+    foreign.reportWorker(TestLeader.WORKER, 1);
+    ReplayJob job = ReportPreviewTest.previewJob(foreign, 1);
+    foreign.advanceSeconds(1);
+
+    running.submitCommand(StateCommand.encodeBatch(encodeBackup()));
+    assertThat(running.listPosts()).isEmpty();
+
+    foreign.completeJob(job, ReportPreviewTest.PROOF);
+    running.submitCommand(StateCommand.encodeBatch(encodeBackup()));
+    assertThat(running.state.getReports().listReports()).singleElement().matches(Report::hasBundle);
+  }
+
+  @Test
+  void eventsThatTheOtherHistoryAnalyzedAreNotPending() throws IOException {
+    saveProgress(foreign, 60, 60, List.of());
+    saveProgress(running, 100, 50, List.of(new EventRange(0, 50)));
+
+    mergeRecords(ForeignRecords.listPrerequisites(foreign.state));
+    saveProgress(running, 110, 60, List.of(new EventRange(0, 50)));
+
+    assertThat(running.state.getRoster().getSavedEvents(7).analyzed()).isEqualTo(110);
+    assertThat(running.state.getRoster().getSavedEvents(7).pending()).isZero();
+  }
+
+  private static void saveProgress(
+      TestLeader leader, long eventCount, long analyzedCount, List<EventRange> missingRanges)
+      throws IOException {
+    var registration = new EmitterRegistration(new Origin(7, "shop", "shop-0", ""), 0, "");
+    leader.submitCommand(
+        new StateCommand.UpdateRoster(List.of(registration), List.of(), List.of(), List.of())
+            .encode());
+    var progress =
+        new EmitterProgress(
+            7,
+            eventCount,
+            0,
+            new EmitterLedger(eventCount, eventCount, 0, 0, 0, 0),
+            analyzedCount,
+            missingRanges,
+            List.of(),
+            List.of());
+    leader.submitCommand(
+        new StateCommand.SaveCoverage(List.of(), List.of(progress), 0, leader.now).encode());
+  }
+
+  @Test
+  void decisionRightAfterAnEmptyStartCanBeRepeated() {
+    running.state.resetState();
+
+    assertThatThrownBy(
+            () -> running.getService(DecisionStore.class).decideOutcome("oc-1", Decision.BUG, ""))
+        .isInstanceOf(IOException.class);
+  }
+
   private List<byte[]> encodeBackup() {
     List<StateCommand> records = new ArrayList<>(ForeignRecords.listPrerequisites(foreign.state));
     ReportTable reports = foreign.state.getReports();
@@ -103,8 +167,8 @@ class ForeignRecordsTest {
       records.add(
           new StateCommand.MergeSignature(
               history,
-              history.findReport(reports).orElseThrow().getProof(),
-              List.of(),
+              history.findReport(reports).map(Report::getProof).orElse(null),
+              foreign.state.getJobs().listGroupJobs(history.getId()),
               foreign.now));
     }
     return records.stream().map(StateCommand::encode).toList();

@@ -2,17 +2,22 @@ package io.raceproof.controller.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.raceproof.controller.state.StateCommand;
 import io.raceproof.protocol.cluster.CollectorHealth;
 import io.raceproof.protocol.cluster.CollectorHeartbeat;
 import io.raceproof.protocol.cluster.CollectorRegistry;
+import io.raceproof.protocol.cluster.EmitterRegistration;
 import io.raceproof.protocol.cluster.Member;
 import io.raceproof.protocol.cluster.NodeDirectory;
 import io.raceproof.protocol.cluster.NodeRegistry;
 import io.raceproof.protocol.cluster.NodeReport;
+import io.raceproof.protocol.cluster.ReaderRegistry;
 import io.raceproof.protocol.cluster.Role;
+import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.finding.Assessment;
 import io.raceproof.protocol.finding.FindingState;
 import io.raceproof.protocol.finding.ProofKind;
+import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.status.NodeStatus;
 import java.io.IOException;
 import java.util.HashMap;
@@ -21,6 +26,8 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The first letter of a collector's id is its zone. */
 class ReplacedCollectorTest {
@@ -89,6 +96,71 @@ class ReplacedCollectorTest {
     leader.completeJob(leader.leaseJob(), Samples.createOutcome("lookup", "stock:7", proven));
 
     assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.CONFIRMED);
+  }
+
+  @Test
+  void proofIsReplayedAfterASecondAbsenceToo() throws IOException {
+    Assessment proven =
+        Samples.createAssessment("lost", 200, /* likely= */ true, ProofKind.LOST_WRITE);
+    Verdict unwitnessed =
+        Samples.createOutcome(
+            "lookup", "stock:7", proven.markUnwitnessed(Assessment.ABSENT_READERS_REASON));
+    leader.replayWitness(Samples.createAnomaly(1), unwitnessed);
+    leader.advanceSeconds(1);
+    leader.completeJob(leader.leaseJob(), unwitnessed);
+    runCollectors("a1", "a2", "b1", "b2", "c1", "c2");
+    assertThat(leader.leaseJob()).isNull();
+
+    for (int count = 0; count < 4; count++) {
+      runCollectors("a1", "a2", "b1", "b2", "c1", "c2");
+    }
+    leader.completeJob(leader.leaseJob(), Samples.createOutcome("lookup", "stock:7", proven));
+
+    assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.CONFIRMED);
+  }
+
+  @Test
+  void recheckWaitsForTheCollectorsThatMayKnowARepair() throws IOException {
+    leader.replayWitness(
+        Samples.createAnomalyAt(1, leader.now),
+        Samples.createOutcome("lost", ProofKind.LOST_WRITE));
+    for (String id : listHolderIds()) {
+      leader
+          .getService(ReaderRegistry.class)
+          .reportReaderSites(id, new ReaderRegistry.SitePage(List.of(), 0, 0));
+    }
+
+    for (int count = 0; count < 4; count++) {
+      runCollectors("a2", "b2", "c1", "c2");
+    }
+
+    assertThat(leader.state.getReports().listReports())
+        .singleElement()
+        .matches(report -> report.findRecheck().isPresent());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"gone, host, true", "gone, another-host, false", "a2, host, false"})
+  void refusalCountsIfTheProbersAreGoneAndTheHostHasAnswered(
+      String proberId, String answeringHost, boolean expected) throws IOException {
+    leader.submitCommand(
+        new StateCommand.UpdateRoster(
+                List.of(
+                    new EmitterRegistration(new Origin(1, "shop", "old", ""), 0, "host:1"),
+                    new EmitterRegistration(
+                        new Origin(2, "shop", "new", ""), 0, answeringHost + ":2")),
+                List.of(),
+                List.of(
+                    new StateCommand.ProbeAnswer(1, proberId),
+                    new StateCommand.ProbeAnswer(2, "a1")),
+                List.of())
+            .encode());
+
+    assertThat(
+            new ProbeAssignment(leader.state, "a1")
+                .listProbes().stream()
+                    .anyMatch(probe -> probe.target().emitterId() == 1 && probe.answered()))
+        .isEqualTo(expected);
   }
 
   private List<String> listHolderIds() throws IOException {

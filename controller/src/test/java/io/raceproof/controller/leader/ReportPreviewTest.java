@@ -13,13 +13,14 @@ import io.raceproof.protocol.finding.FindingState;
 import io.raceproof.protocol.finding.ProofKind;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.json.Json;
+import io.raceproof.protocol.witness.Anomaly;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class ReportPreviewTest {
-  private static final Verdict.Reproduced PROOF =
+  static final Verdict.Reproduced PROOF =
       (Verdict.Reproduced) createOutcome("lost", ProofKind.LOST_WRITE);
 
   private final TestLeader leader = new TestLeader();
@@ -73,7 +74,7 @@ class ReportPreviewTest {
 
   @Test
   void previewWhoseJobEndsUndecidedStaysAReportWithoutValues() throws IOException {
-    leader.completeJob(previewJob(leader, 1), new Verdict.Inconclusive("another build", ""));
+    failAllRepetitions(previewJob(leader, 1));
     String id = getOnlyReport().id();
 
     assertThat(store.getFinding(id).minimizing()).isFalse();
@@ -90,10 +91,41 @@ class ReportPreviewTest {
   }
 
   @Test
+  void previewIsNotPostedWhileItsInconclusiveJobIsRepeated() throws IOException {
+    leader.completeJob(previewJob(leader, 1), new Verdict.Inconclusive("a start timed out", ""));
+    assertThat(leader.listPosts()).isEmpty();
+
+    leader.completeJob(leader.leaseJob(), PROOF);
+
+    assertThat(store.getBundle(getOnlyReport().id()).proof()).isEqualTo(PROOF.proof());
+    assertThat(leader.listPosts()).hasSize(1);
+  }
+
+  @Test
+  void jobOfAPreviewPrecedesTheQueueAlthoughItsSignatureHasAnotherReport() throws IOException {
+    leader.replayWitness(createAnomaly(1), Samples.createConfirmed("another cause"));
+    leader.advanceSeconds(61);
+    leader.reportWorker(TestLeader.WORKER, 1);
+    leader.submitWitness(Samples.createAnomalyAt(1, leader.now));
+    ReplayJob lost = leader.leaseJob();
+    leader
+        .getService(ReplayQueue.class)
+        .previewProof(TestLeader.WORKER, lost.jobId(), PROOF.proof(), lost.decodeCandidate());
+    assertThat(listReports(leader)).hasSize(2);
+    for (int signature = 2; signature < 10; signature++) {
+      leader.submitWitness(Samples.createWitness(signature, 1, Anomaly.NONE));
+    }
+    leader.startTerm();
+    leader.reportWorker(TestLeader.WORKER, 1);
+
+    assertThat(leader.leaseJob().jobId()).isEqualTo(lost.jobId());
+  }
+
+  @Test
   void previewIsRerunOnTheBuildThatPreventedItsMinimization() throws IOException {
     ReplayJob job = previewJob(leader, 1);
     String id = getOnlyReport().id();
-    leader.completeJob(job, new Verdict.Inconclusive("another build", ""));
+    failAllRepetitions(job);
     leader.reportWorker(TestLeader.WORKER, 2);
     leader.advanceSeconds(2);
 
@@ -162,7 +194,14 @@ class ReportPreviewTest {
     assertThat(listReports(released)).isEmpty();
   }
 
-  private static ReplayJob previewJob(TestLeader target, int signature) throws IOException {
+  private void failAllRepetitions(ReplayJob job) throws IOException {
+    for (int count = 0; count < 3; count++) {
+      leader.completeJob(
+          count == 0 ? job : leader.leaseJob(), new Verdict.Inconclusive("another build", ""));
+    }
+  }
+
+  static ReplayJob previewJob(TestLeader target, int signature) throws IOException {
     target.submitWitness(createAnomaly(signature));
     ReplayJob job = target.leaseJob();
     target

@@ -9,6 +9,7 @@ import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.run.RunStep;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -56,7 +57,7 @@ public final class Receipts {
   /**
    * Whether production accepted each call, and did not answer them with one and the same receipt.
    * Replies that share an id may differ in the id of their transmission, so only a different
-   * outermost {@code id} field outweighs a shared one.
+   * outermost {@code id} field, or id of the called resource, outweighs a shared one.
    */
   private static boolean haveOwnReceipts(List<OutsideCall> calls) {
     List<List<Leaf>> replies =
@@ -68,9 +69,11 @@ public final class Receipts {
         && (replies.get(0).stream()
                 .filter(
                     leaf ->
-                        ("." + leaf.getName()).endsWith(".id")
+                        (isPlainId(leaf) || namesResource(leaf, calls.get(0)))
                             && !echoedWords.contains(leaf.value()))
-                .min(Comparator.comparingInt(leaf -> leaf.getName().split("\\.", -1).length))
+                .min(
+                    Comparator.<Leaf>comparingInt(leaf -> leaf.getName().split("\\.", -1).length)
+                        .thenComparing(leaf -> !isPlainId(leaf)))
                 .filter(isShared.negate())
                 .isPresent()
             || replies.get(0).stream()
@@ -78,6 +81,21 @@ public final class Receipts {
                 .filter(leaf -> identical || mayBeReceipt(leaf))
                 .flatMap(leaf -> Inputs.collectVariableWords(leaf.value()).stream())
                 .allMatch(word -> word.matches("0+|20[0-2]") || echoedWords.contains(word)));
+  }
+
+  private static boolean isPlainId(Leaf leaf) {
+    return ("." + leaf.getName()).endsWith(".id");
+  }
+
+  /** Whether {@code leaf} is named as {@code payment_id} is in a reply from {@code /payments}. */
+  private static boolean namesResource(Leaf leaf, OutsideCall call) {
+    String resource = normalizeName(Messages.getPath(call.getEvent()).replaceFirst(".*/(?=.)", ""));
+    return normalizeName(leaf.getName().replaceFirst(".*\\.", ""))
+        .equals(resource.replaceFirst("s$", "") + "id");
+  }
+
+  private static String normalizeName(String name) {
+    return name.toLowerCase(Locale.ROOT).replaceAll("[^a-z0-9]", "");
   }
 
   /** Separate charges share their fees, codes and dates too. */

@@ -49,9 +49,14 @@ public final class PauseDetector {
     return longPauseCount;
   }
 
+  /** Whether requests from the last pause may still be waiting. */
+  public synchronized boolean hasBacklog() {
+    recordTick();
+    return lastTickNanos - pauseEndNanos < BACKLOG_NANOS;
+  }
+
   /** Returns the earliest time at which a request that is read now may have arrived. */
   public synchronized long getEarliestArrivalNanos() {
-    recordTick();
-    return lastTickNanos - pauseEndNanos < BACKLOG_NANOS ? pauseStartNanos : lastTickNanos;
+    return hasBacklog() ? pauseStartNanos : lastTickNanos;
   }
 }

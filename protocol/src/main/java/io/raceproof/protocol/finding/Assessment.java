@@ -100,4 +100,9 @@ public record Assessment(
     return new Assessment(
         proofs, reason, score, likely, outcomeKey, question, unverifiedProofs, true);
   }
+
+  /** Whether only the absence of collectors keeps {@code assessment} from being witnessed. */
+  public static boolean lacksReaders(@Nullable Assessment assessment) {
+    return assessment != null && ABSENT_READERS_REASON.equals(assessment.unwitnessedReason);
+  }
 }

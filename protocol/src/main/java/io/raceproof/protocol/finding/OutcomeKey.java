@@ -15,8 +15,9 @@ import java.util.stream.Stream;
  * @param keyPattern the contested key as a glob, such as {@code stock:*}
  * @param field the fields or columns that differ; empty for the whole value
  * @param endpoints as {@link Proof#listOutcomeEndpoints} returns them
- * @param targets the hosts, as globs with their ports, of the calls that differ; empty in a key of
- *     an earlier release, which stands for any
+ * @param targets the hosts, as globs with their ports, of the calls that differ, and the keys with
+ *     the words that {@code keyPattern} omits; empty in a key of an earlier release, which stands
+ *     for any
  */
 public record OutcomeKey(
     String shape,
@@ -25,6 +26,9 @@ public record OutcomeKey(
     List<String> endpoints,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> targets) {
   public static final String ID_PREFIX = "oc-";
+
+  /** Starts a target that is a glob of keys. */
+  public static final String KEY_TARGET_PREFIX = "key ";
 
   private static final String UNTESTED_REPAIR_SUFFIX = "_untested_repair";
 
@@ -75,6 +79,15 @@ public record OutcomeKey(
 
   public OutcomeKey withoutTargets() {
     return new OutcomeKey(shape, keyPattern, field, endpoints);
+  }
+
+  public OutcomeKey withoutKeyTargets() {
+    return new OutcomeKey(
+        shape,
+        keyPattern,
+        field,
+        endpoints,
+        targets.stream().filter(target -> !target.startsWith(KEY_TARGET_PREFIX)).toList());
   }
 
   /** Whether the keys are equal, or differ only in that one names no targets. */

@@ -76,6 +76,7 @@ public final class ScheduledClocks {
                 new Recording(delayed),
                 plan.declarations(),
                 plan.contested(),
+                plan.unboundedPatterns(),
                 plan.actors(),
                 plan.eventsByActor(),
                 plan.liveSet(),

@@ -13,6 +13,7 @@ import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.run.RunStep;
 import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.Candidate;
+import io.raceproof.protocol.witness.Signature;
 import io.raceproof.protocol.witness.Witness;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -217,6 +218,7 @@ public final class Planner {
         recording,
         declarations,
         getContested(),
+        witness.signature().patternId() == Signature.ANY_PATTERN,
         actors,
         eventsByActor,
         liveSet,
@@ -246,6 +248,7 @@ public final class Planner {
         recording,
         parent.declarations(),
         parent.contested(),
+        parent.unboundedPatterns(),
         actors,
         eventsByActor,
         whole.isSmall() ? whole : whole.withScope(Scope.RECORDED_ORDER),
@@ -289,6 +292,7 @@ public final class Planner {
         subtrees,
         parent.declarations(),
         parent.contested(),
+        parent.unboundedPatterns(),
         actors,
         eventsByActor,
         new LiveSet(

@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
  * What a replay runs.
  *
  * @param contested the witness's key
+ * @param unboundedPatterns whether production's code sites access keys of many patterns
  * @param eventsByActor each actor's recorded events, and last those that belong to no actor
  * @param issueOrder see {@link IssueOrder}; empty if there is none
  */
@@ -22,6 +23,7 @@ public record ReplayPlan(
     Recording recording,
     Declarations declarations,
     Resource contested,
+    boolean unboundedPatterns,
     ActorSet actors,
     List<List<Event>> eventsByActor,
     LiveSet liveSet,
@@ -126,6 +128,7 @@ public record ReplayPlan(
         recording,
         declarations,
         contested,
+        unboundedPatterns,
         actors,
         eventsByActor,
         liveSet,
@@ -168,6 +171,7 @@ public record ReplayPlan(
         recording,
         declarations,
         contested,
+        unboundedPatterns,
         actors,
         eventsByActor,
         replacement,

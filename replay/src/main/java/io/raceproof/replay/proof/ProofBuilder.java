@@ -139,8 +139,9 @@ final class ProofBuilder {
   }
 
   private OutcomeKey createOutcomeKey(Proof proof) {
-    return harm.assessment()
-        .outcomeKey()
+    OutcomeKey key = harm.assessment().outcomeKey();
+    // Production uses too many words in such keys for them to be kinds of data.
+    return (context.plan().unboundedPatterns() ? key.withoutKeyTargets() : key)
         .withEndpoints(
             proof.listOutcomeEndpoints(
                 context.plan().listActors().stream().map(actor -> getRoot(actor).site()).toList()));

@@ -155,6 +155,7 @@ public record LaterCallSearch(
           .filter(later -> Events.BY_START.compare(call, later) < 0)
           .map(later -> redirectTo(call, later))
           .filter(later -> !Events.isReadingCall(later, declarations))
+          .filter(later -> !Annotations.isAnnotation(call, id, later))
           .map(later -> Events.describeRoute(later).replace(id, "{}"))
           .forEach(routes::add);
     }

@@ -8,14 +8,18 @@ import io.raceproof.protocol.cluster.LaterCalls;
 import io.raceproof.protocol.cluster.LogRange;
 import io.raceproof.protocol.cluster.PackedCandidate;
 import io.raceproof.protocol.cluster.ServiceLoss;
+import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.config.Dependency;
 import io.raceproof.protocol.config.Glob;
+import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.DestinationIds;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.event.LinkIds;
+import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Origin;
+import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.finding.Assessment;
 import io.raceproof.protocol.finding.Certificate;
@@ -29,6 +33,8 @@ import io.raceproof.protocol.finding.ProofKind;
 import io.raceproof.protocol.finding.ScheduleStep.Mark;
 import io.raceproof.protocol.finding.Severity;
 import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.http.HttpBody;
+import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.protocol.run.Run;
 import io.raceproof.protocol.run.RunStep;
 import io.raceproof.protocol.run.StoreState;
@@ -109,6 +115,47 @@ class WitnessLookupTest {
 
     assertThat(assessment.offset()).isEqualTo(offset);
     assertThat(assessment.isWitnessed()).isEqualTo(!offset);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "POST   | ``      | {'note':'sent'}   | 'status':'paid'                 | false",
+        "POST   | ``      | {'note':'sent'}   | 'status':'paid','note':'sent'   | false",
+        "POST   | ``      | {'note':'sent'}   | 'status':'void'                 | true",
+        "POST   | ``      | {'note':'sent'}   | 'status':'paid','refunded':true | true",
+        "POST   | ``      | {'status':'void'} | 'status':'paid'                 | true",
+        "POST   | ``      | {'amount':0}      | 'status':'paid'                 | true",
+        "POST   | ``      | {'cancel':true}   | 'status':'paid'                 | true",
+        "POST   | ``      | {}                | 'status':'paid'                 | true",
+        "DELETE | ``      | {'note':'sent'}   | 'status':'paid'                 | true",
+        "POST   | /refund | {'note':'sent'}   | 'status':'paid'                 | true"
+      })
+  void updateOffsetsNothingIfItsReplyShowsTheChargeAsBefore(
+      String method, String suffix, String body, String fields, boolean offset) throws IOException {
+    Event call =
+        new TraceBuilder(3, 5000, 5000)
+            .addCall(5000, 5000, "/", ("{'id':'ch_1002'," + fields + "}").replace('\'', '"'))
+            .getLastEvent();
+    Bytes request =
+        new RecordedRequest(
+                method,
+                "/v1/charges/ch_1002" + suffix,
+                List.of(),
+                HttpBody.of(Bytes.ofUtf8(body.replace('\'', '"'))))
+            .encode();
+    loggedCalls.add(
+        call.withOperation(
+            new Operation(
+                Protocol.HTTP,
+                "outside:80",
+                request,
+                call.operation().response(),
+                Completion.REPLIED)));
+
+    assertThat(proveCandidate().offset()).isEqualTo(offset);
   }
 
   @Test
@@ -373,6 +420,6 @@ class WitnessLookupTest {
 
   private static TraceBuilder createCharge(long traceId, String chargeId) {
     return new TraceBuilder(traceId, 0, 900)
-        .addCall(100, 200, "/v1/charges", "{\"id\":\"" + chargeId + "\"}");
+        .addCall(100, 200, "/v1/charges", "{\"id\":\"" + chargeId + "\",\"status\":\"paid\"}");
   }
 }

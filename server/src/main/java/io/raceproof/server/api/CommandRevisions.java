@@ -4,10 +4,13 @@ import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.raceproof.protocol.clock.PauseDetector;
 import io.raceproof.protocol.cluster.RevisionSource;
+import io.raceproof.server.rpc.Polling;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.NoSuchElementException;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives each command its {@link RevisionSource revision}: the client's, or else that of the
@@ -16,6 +19,8 @@ import java.util.concurrent.TimeUnit;
 final class CommandRevisions {
   /** No client gives up a request and issues two others within this time. */
   private static final long MAX_TIMELY_DELAY_MILLIS = 500;
+
+  private static final Duration MAX_BACKLOG_WAIT = Duration.ofSeconds(3);
 
   private final RevisionSource source;
   private final PauseDetector pauses;
@@ -44,9 +49,15 @@ final class CommandRevisions {
 
   /** Call this before any other request to the leader. */
   OptionalLong findRevision(Context context) throws IOException {
-    String text = context.queryParam("revision");
+    return findRevision(context.queryParam("revision"));
+  }
+
+  OptionalLong findRevision(@Nullable String text) throws IOException {
     if (text == null) {
-      return readRevision(OptionalLong.of(pauses.getEarliestArrivalNanos()));
+      long arrivalNanos = pauses.getEarliestArrivalNanos();
+      // The client's next command must not be dated to the pause too, and so before this one.
+      Polling.waitUntil(MAX_BACKLOG_WAIT, () -> !pauses.hasBacklog());
+      return readRevision(OptionalLong.of(arrivalNanos));
     }
     try {
       return OptionalLong.of(Long.parseLong(text));

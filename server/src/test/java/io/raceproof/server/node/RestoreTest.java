@@ -35,6 +35,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Backups whose log the running controllers cannot continue. */
@@ -97,12 +98,16 @@ class RestoreTest {
     }
   }
 
-  @Test
-  void recoveryMergesABackupWhoseMajorityHasBeenReplaced() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"1, true", "1, false", "2, false"})
+  void backupFromBeforeAReplacementStartsOnAllListedControllers(
+      int remainingCount, boolean overridesRecovery) throws IOException {
     createBackup(/* withSnapshot= */ true);
-    Voter remaining = voters.get(0);
+    List<Voter> remaining = List.copyOf(voters.subList(0, remainingCount));
     createVoters("added");
-    voters.set(0, remaining);
+    for (int index = 0; index < remainingCount; index++) {
+      voters.set(index, remaining.get(index));
+    }
     createClients();
     for (Voter voter : voters) {
       restoreBackup(voter);
@@ -111,7 +116,7 @@ class RestoreTest {
       startNode(voter);
     }
 
-    for (Voter voter : voters) {
+    for (Voter voter : overridesRecovery ? voters : List.<Voter>of()) {
       client.sendRequest(
           voter.address(),
           NodeClient.Request.post(

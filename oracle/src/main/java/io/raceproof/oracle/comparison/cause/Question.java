@@ -23,7 +23,7 @@ public record Question(Comparison comparison, Violation violation) {
    *
    * <p>A word that the request supplies becomes a wildcard, although it may name other data: {@code
    * views} or {@code credits}. The shape of such a key includes {@code proven}, so that an accepted
-   * anomaly hides no report.
+   * anomaly hides no report. If it has another id, a target keeps the word.
    */
   public OutcomeKey createOutcomeKey(String firstResource, boolean proven) {
     List<Cell> cells =
@@ -57,7 +57,17 @@ public record Question(Comparison comparison, Violation violation) {
             .sorted()
             .collect(Collectors.joining(", ")),
         List.of(),
-        cells.stream().filter(cell -> !cell.isState()).map(Question::nameTarget).toList());
+        Stream.concat(
+                cells.stream().filter(cell -> !cell.isState()).map(Question::nameTarget),
+                findWordedKeys(firstResource, keyPattern).stream())
+            .toList());
+  }
+
+  /** In a key whose entity another id selects, the request's word is more likely a kind of data. */
+  private static Optional<String> findWordedKeys(String key, String keyPattern) {
+    return Optional.of(KeyPattern.inferGlob(key.replace(Tokens.NOISE, "0")))
+        .filter(glob -> glob.contains("*") && !glob.equals(keyPattern))
+        .map(glob -> OutcomeKey.KEY_TARGET_PREFIX + glob);
   }
 
   /** The instances of one third party have one port, and names that differ only in digits. */
