@@ -229,6 +229,18 @@ def run_charge_then_description(cluster, control):
     check_double_charge(cluster, None if control else "annotate")
 
 
+@register_case
+def run_race_after_many_words(cluster, control):
+    """An endpoint has served 40 users whose ids are words, and then loses a deposit. Control: it has served 4."""
+    cluster.start_standard(controller_count=1)
+    word = next(cluster.words)
+    for index in range(4 if control else 40):
+        cluster.send_race(f"deposit{word}", f"balance{word}", amounts=(7,), key_id="user" + chr(97 + index // 26) + chr(97 + index % 26))
+    cluster.send_race(f"deposit{word}", f"balance{word}", key_id="zoe")
+    if not cluster.wait_for_state(f"balance{word}", "confirmed", timeout_seconds=60):
+        cluster.add_violation(f"no report: {[(finding['state'], finding['reason']) for finding in cluster.list_findings()]}")
+
+
 def check_other_service(cluster, registry, image_race_count):
     """Plants races in `wallet`, which has an image, and then one in `refunds`, which has a command and needs no registry."""
     cluster.write_configuration(services=dict(wallet=registry.entry, refunds=cluster.create_entry()))

@@ -4,6 +4,7 @@ import io.raceproof.payload.protobuf.SchemaResolver;
 import io.raceproof.protocol.clock.Baggage;
 import io.raceproof.protocol.clock.CausalContext;
 import io.raceproof.protocol.codec.ByteReader;
+import io.raceproof.protocol.gate.ReplayEnvironment;
 import io.raceproof.protocol.http.EncodedHeaders;
 import io.raceproof.protocol.http.W3cTraceIds;
 import io.raceproof.redaction.EntryCredentials;
@@ -27,6 +28,7 @@ public final class HeaderCapture {
   private int fieldCount;
   private @Nullable String context;
   private @Nullable String relayedContext;
+  private @Nullable String recordedEndpoint;
 
   private @Nullable String traceParent;
   private @Nullable String contentEncoding;
@@ -58,11 +60,18 @@ public final class HeaderCapture {
       chunked = true;
     } else if (hasName(name, ServerExchange.BODIES_HEADER_NAME)) {
       bodiesAtCaller = true;
+    } else if (hasName(name, ReplayEnvironment.ENDPOINT_HEADER_NAME)) {
+      recordedEndpoint = value;
     } else if (hasName(name, Baggage.HEADER_NAME)) {
       addBaggage(name, value);
     } else {
       addField(name, value);
     }
+  }
+
+  /** See {@link ReplayEnvironment#ENDPOINT_HEADER_NAME}. */
+  @Nullable String getRecordedEndpoint() {
+    return recordedEndpoint;
   }
 
   private void addBaggage(String name, String value) {

@@ -1,5 +1,6 @@
 package io.raceproof.agent.http;
 
+import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.http.EncodedHeaders;
 import io.raceproof.protocol.http.HttpBody;
@@ -41,7 +42,10 @@ public record RequestHead(String target, String method, String uri, HeaderCaptur
 
   /** Returns the method and the path with its ids generalized. */
   String inferEndpoint(String routePrefix) {
-    return method + " " + ENDPOINTS.generalizePath(getPath(), routePrefix);
+    String recorded = headers.getRecordedEndpoint();
+    return recorded != null && AgentRuntime.getBackend().isReplay()
+        ? recorded
+        : method + " " + ENDPOINTS.generalizePath(getPath(), routePrefix);
   }
 
   String getPath() {

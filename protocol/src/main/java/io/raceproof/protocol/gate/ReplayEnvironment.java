@@ -14,6 +14,12 @@ public record ReplayEnvironment(
   /** The environment variable that selects replay mode. */
   public static final String VARIABLE = "RACEPROOF_REPLAY";
 
+  /**
+   * Gives a replayed request its recorded endpoint, in which production's agent took a word for an
+   * id.
+   */
+  public static final String ENDPOINT_HEADER_NAME = "raceproof-endpoint";
+
   /** The router's status for a call that must time out. The agent turns it into an exception. */
   public static final int TIMEOUT_STATUS = 597;
 

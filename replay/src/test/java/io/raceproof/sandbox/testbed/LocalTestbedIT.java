@@ -12,6 +12,7 @@ import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventId;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Origin;
+import io.raceproof.protocol.event.Site;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.http.RecordedRequest;
@@ -61,6 +62,29 @@ class LocalTestbedIT {
     assertThat(call.event().getId()).isEqualTo(new EventId(4, StepPath.of(5, 2, 1)));
     testbed.failCall(call, Completion.FAILED);
     assertThat(fixture.takeResponses()).containsExactly("IOException");
+  }
+
+  @Test
+  void requestKeepsAnEndpointInWhichProductionTookAWordForAnId() throws IOException {
+    TestbedFixture fixture = TestbedFixture.startRun(FIRST);
+    Event entry = TestbedFixture.createRequestEntry(FIRST, 1, "/call", 0);
+    Site site = Site.of("sample", "POST /{}", List.of());
+
+    fixture
+        .getTestbed()
+        .injectEntry(
+            new Event(
+                entry.kind(),
+                FIRST,
+                site,
+                entry.position(),
+                entry.task(),
+                entry.operation(),
+                List.of(),
+                List.of()));
+
+    assertThat(fixture.getOnlyGate(Gate.Call.class).event().site().endpoint())
+        .isEqualTo("POST /{}");
   }
 
   @Test

@@ -126,7 +126,7 @@ final class HttpTraffic implements CallHandler {
     RunState run = currentRun.get();
     run.openRequest(process);
     var unused =
-        PlainHttp.sendRequest(loop, address, request)
+        PlainHttp.sendRequest(loop, address, RecordedEndpoints.addHeader(request, entry))
             .whenComplete(
                 (response, failure) -> {
                   if (failure != null) {
