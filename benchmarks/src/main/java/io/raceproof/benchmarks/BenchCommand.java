@@ -10,6 +10,7 @@ import io.raceproof.benchmarks.hotkey.HotKeyCommand;
 import io.raceproof.benchmarks.ingest.IngestCommand;
 import io.raceproof.benchmarks.overload.FailoverCommand;
 import io.raceproof.benchmarks.overload.OverloadCommand;
+import io.raceproof.benchmarks.queue.LeaderCommand;
 import io.raceproof.benchmarks.queue.QueueCommand;
 import io.raceproof.benchmarks.sandbox.SandboxCommand;
 import java.io.IOException;
@@ -33,6 +34,7 @@ import picocli.CommandLine.Option;
       SandboxCommand.class,
       BurstCommand.class,
       QueueCommand.class,
+      LeaderCommand.class,
       ClocksCommand.class,
     })
 public final class BenchCommand {

@@ -91,7 +91,7 @@ public final class QueueCommand implements Callable<Integer> {
     BenchOptions.requirePositive("--slots", slotCount);
     BenchOptions.requirePositive("--replay-millis", replayMillis);
     BenchOptions.requirePositive("--seconds", measuredSeconds);
-    try (ControllerCluster cluster = new ControllerCluster(basePort)) {
+    try (ControllerCluster cluster = new ControllerCluster(basePort, /* tls= */ false)) {
       cluster.startControllers(productRoot);
       try (StandInWorkers workers =
           new StandInWorkers(cluster, slotCount, Duration.ofMillis(replayMillis))) {
