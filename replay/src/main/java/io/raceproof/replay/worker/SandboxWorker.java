@@ -96,7 +96,7 @@ public final class SandboxWorker implements AutoCloseable {
 
   /**
    * The jobs that hold a lease but no slot, as they wait for {@link ConflictQueues their turn} or
-   * for {@link SchemaChanges}.
+   * for {@link SchemaChanges}, or deliver their verdict.
    */
   private final Set<Long> waitingJobIds = ConcurrentHashMap.newKeySet();
 
@@ -310,10 +310,15 @@ public final class SandboxWorker implements AutoCloseable {
                   ? CandidateProver.listPredictedActors(verdict, candidate)
                   : List.of());
       Duration delay = changes.computeDelay(Instant.now());
-      if (!delay.isZero() || changes.hasMissingRead()) {
+      boolean awaitsReads = !delay.isZero() || changes.hasMissingRead();
+      // A busy leader takes as long to store a verdict as a warm replay runs. But the next job of
+      // this conflict must know of a proof.
+      if (awaitsReads || !(verdict instanceof Verdict.Reproduced)) {
         waitingJobIds.add(job.jobId());
         slotReleased = true;
         releaseSlot(slot, leased);
+      }
+      if (awaitsReads) {
         Thread.sleep(delay.toMillis());
         changes.awaitReads(Thread::sleep);
       }
