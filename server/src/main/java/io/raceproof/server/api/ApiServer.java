@@ -35,7 +35,6 @@ import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
-import org.eclipse.jetty.server.SslConnectionFactory;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,6 +47,12 @@ import org.slf4j.LoggerFactory;
 public final class ApiServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ApiServer.class);
   private static final long IDLE_TIMEOUT_MILLIS = 300_000;
+  private static final int MAX_HANDSHAKE_COUNT =
+      Math.max(3, Runtime.getRuntime().availableProcessors());
+
+  /** The default of 50 drops the connections of a fleet that turns to a new leader. */
+  private static final int ACCEPT_QUEUE_SIZE = 1024;
+
   private static final Pattern MACHINE_PATH =
       Pattern.compile("/(api/.*|internal/.*|metrics|readyz)");
 
@@ -106,6 +111,7 @@ public final class ApiServer implements AutoCloseable {
                     connector.setHost(address.getAddress().getHostAddress());
                     connector.setPort(address.getPort());
                     connector.setIdleTimeout(IDLE_TIMEOUT_MILLIS);
+                    connector.setAcceptQueueSize(ACCEPT_QUEUE_SIZE);
                     return connector;
                   });
               config.routes.beforeMatched(accessControl::checkRequest);
@@ -146,7 +152,11 @@ public final class ApiServer implements AutoCloseable {
     // Health probes address a pod by an IP address that the certificate does not name.
     http.addCustomizer(new SecureRequestCustomizer(/* sniHostCheck= */ false));
     return new ServerConnector(
-        server, 1, 1, new SslConnectionFactory(tls, "HTTP/1.1"), new HttpConnectionFactory(http));
+        server,
+        1,
+        1,
+        new HandshakeQueue(tls, MAX_HANDSHAKE_COUNT),
+        new HttpConnectionFactory(http));
   }
 
   static void sendPage(Context context, String page) {

@@ -52,7 +52,7 @@ final class LeaderCall {
   byte[] callSequentially() throws IOException {
     for (Optional<String> url = findUntriedUrl(); url.isPresent(); url = findUntriedUrl()) {
       long startNanos = System.nanoTime();
-      NodeClient.Exchange exchange = startExchange(url.get());
+      NodeClient.Exchange exchange = startExchange(url.get(), /* urgent= */ false);
       try {
         while (pending.contains(exchange)
             && System.nanoTime() - startNanos < request.timeout().toNanos()
@@ -89,7 +89,7 @@ final class LeaderCall {
           int count = attemptsByUrl.getOrDefault(url.get(), new Attempts(0, 0)).count();
           attemptsByUrl.put(url.get(), new Attempts(count + 1, nowNanos + HEDGE_DELAY_NANOS));
           nextHedgeNanos = count == 0 ? nowNanos + HEDGE_DELAY_NANOS : nowNanos;
-          startExchange(url.get());
+          startExchange(url.get(), /* urgent= */ true);
         }
         int pendingCount = pending.size();
         byte[] response = pollResponse();
@@ -117,8 +117,8 @@ final class LeaderCall {
         .map(Map.Entry::getKey);
   }
 
-  private NodeClient.Exchange startExchange(String url) throws IOException {
-    NodeClient.Exchange exchange = client.startRequest(url, request);
+  private NodeClient.Exchange startExchange(String url, boolean urgent) throws IOException {
+    NodeClient.Exchange exchange = client.startRequest(url, request, urgent);
     failuresByUrl.put(url, exchange.describeTimeout(request.timeout()));
     pending.add(exchange);
     exchange.addListener(finished::add);

@@ -16,8 +16,10 @@ import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -34,7 +36,8 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  *
  * <p>A TLS handshake costs a server more than most requests do. So connections are kept between
- * bursts, and a request that times out keeps its connection until the late response has arrived.
+ * bursts, a request that times out keeps its connection until the late response has arrived, and a
+ * {@link ConnectionGate} spaces new ones.
  */
 public final class NodeClient implements PeerTransport {
   /** The path prefix of requests between controllers. */
@@ -49,16 +52,27 @@ public final class NodeClient implements PeerTransport {
       Executors.newCachedThreadPool(task -> DaemonThreads.createThread("node-client", task));
 
   /** How long a connection still waits for a response after its request's timeout. */
-  private static final Duration LINGER_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration LINGER_TIMEOUT = Duration.ofSeconds(60);
+
+  /** Exceeds {@link #CONNECT_TIMEOUT}, so only a peer that delays its handshake reaches it. */
+  private static final Duration SETUP_TIMEOUT = Duration.ofSeconds(3);
+
+  /** Collectors come and go, and a forgotten gate only spaces its next connections again. */
+  private static final int MAX_GATE_COUNT = 4096;
 
   static {
     // The defaults are 5 idle connections for each server, and 5 s. Nodes close them after 300 s.
-    System.getProperties().putIfAbsent("http.maxConnections", "32");
-    System.getProperties().putIfAbsent("http.keepAlive.time.server", "240");
+    System.getProperties().putIfAbsent("http.maxConnections", "" + ConnectionGate.MAX_IDLE_COUNT);
+    System.getProperties()
+        .putIfAbsent("http.keepAlive.time.server", "" + ConnectionGate.IDLE_TIMEOUT.toSeconds());
   }
 
   private final @Nullable SSLSocketFactory tlsSockets;
   private final String token;
+  private final Map<Route, ConnectionGate> gates = new ConcurrentHashMap<>();
+
+  /** Heartbeats and Raft's requests are {@code urgent}, and wait for no other's connection. */
+  private record Route(String baseUrl, boolean urgent) {}
 
   /** {@code body} is empty for a request without one. */
   public record Request(String method, String path, Bytes body, Duration timeout) {
@@ -81,18 +95,21 @@ public final class NodeClient implements PeerTransport {
   public byte[] sendRequest(String address, PeerMethod method, byte[] request, Duration timeout)
       throws IOException {
     try {
-      return sendRequest(
-          address, Request.post(RAFT_PATH + Json.formatEnum(method), request, timeout));
+      return startRequest(
+              address,
+              Request.post(RAFT_PATH + Json.formatEnum(method), request, timeout),
+              /* urgent= */ !method.isBlobMethod())
+          .awaitResponse(timeout);
     } catch (IllegalArgumentException | NoSuchElementException e) {
       throw new IOException(address + " rejected " + method + ": " + e.getMessage(), e);
     }
   }
 
   public byte[] sendRequest(String baseUrl, Request request) throws IOException {
-    return startRequest(baseUrl, request).awaitResponse(request.timeout());
+    return startRequest(baseUrl, request, /* urgent= */ false).awaitResponse(request.timeout());
   }
 
-  Exchange startRequest(String baseUrl, Request request) throws IOException {
+  Exchange startRequest(String baseUrl, Request request, boolean urgent) throws IOException {
     if (baseUrl.startsWith("https:") == token.isEmpty()) {
       throw new IllegalArgumentException(
           baseUrl
@@ -100,16 +117,16 @@ public final class NodeClient implements PeerTransport {
                   ? " uses TLS, so it needs --credentials"
                   : " does not use TLS, so no token is sent to it; use https or omit --credentials"));
     }
-    HttpURLConnection connection = prepareConnection(baseUrl, request);
-    Exchange exchange = new Exchange(baseUrl, connection);
-    THREADS.execute(
-        () -> {
-          try {
-            exchange.response.complete(exchangeMessages(connection, request));
-          } catch (IOException | RuntimeException e) {
-            exchange.response.completeExceptionally(e);
-          }
-        });
+    if (gates.size() > MAX_GATE_COUNT) {
+      gates.clear();
+    }
+    Exchange exchange =
+        new Exchange(
+            baseUrl,
+            prepareConnection(baseUrl, request),
+            gates.computeIfAbsent(
+                new Route(baseUrl, urgent), unused -> new ConnectionGate(SETUP_TIMEOUT)));
+    THREADS.execute(() -> exchange.sendRequest(request));
     return exchange;
   }
 
@@ -119,9 +136,38 @@ public final class NodeClient implements PeerTransport {
     private final HttpURLConnection connection;
     private final CompletableFuture<Response> response = new CompletableFuture<>();
 
-    private Exchange(String baseUrl, HttpURLConnection connection) {
+    private final ConnectionGate gate;
+    private volatile boolean abandoned;
+
+    private Exchange(String baseUrl, HttpURLConnection connection, ConnectionGate gate) {
       this.baseUrl = baseUrl;
       this.connection = connection;
+      this.gate = gate;
+    }
+
+    private void sendRequest(Request request) {
+      try {
+        response.complete(exchangeThroughGate(request));
+      } catch (IOException | InterruptedException | RuntimeException e) {
+        response.completeExceptionally(e);
+      }
+    }
+
+    private Response exchangeThroughGate(Request request) throws IOException, InterruptedException {
+      ConnectionGate.Permit permit = gate.acquirePermit(() -> abandoned);
+      if (permit == null) {
+        throw new ConnectException("no connection to " + baseUrl + " was free in time");
+      }
+      boolean answered = false;
+      try {
+        connection.connect();
+        gate.recordConnection(permit);
+        Response result = exchangeMessages(connection, request);
+        answered = true;
+        return result;
+      } finally {
+        gate.releasePermit(permit, answered);
+      }
     }
 
     String getBaseUrl() {
@@ -162,6 +208,8 @@ public final class NodeClient implements PeerTransport {
     /** Closes the connection unless the response arrives within {@link #LINGER_TIMEOUT}. */
     void abandonRequest() {
       if (!response.isDone()) {
+        abandoned = true;
+        gate.wakeWaiters();
         CompletableFuture.delayedExecutor(LINGER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS, THREADS)
             .execute(
                 () -> {
@@ -181,6 +229,7 @@ public final class NodeClient implements PeerTransport {
       secure.setSSLSocketFactory(tlsSockets);
     }
     connection.setRequestMethod(request.method());
+    connection.setDoOutput(request.method().equals("POST") || request.method().equals("PUT"));
     connection.setInstanceFollowRedirects(false);
     connection.setConnectTimeout((int) CONNECT_TIMEOUT.toMillis());
     connection.setReadTimeout((int) request.timeout().plus(LINGER_TIMEOUT).toMillis());
@@ -193,8 +242,7 @@ public final class NodeClient implements PeerTransport {
 
   private static Response exchangeMessages(HttpURLConnection connection, Request request)
       throws IOException {
-    if (request.method().equals("POST") || request.method().equals("PUT")) {
-      connection.setDoOutput(true);
+    if (connection.getDoOutput()) {
       connection.getOutputStream().write(request.body().unwrap());
     }
     int status = connection.getResponseCode();
