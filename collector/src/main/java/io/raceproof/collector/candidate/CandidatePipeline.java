@@ -53,8 +53,8 @@ final class CandidatePipeline {
   private static final long MAX_RETRY_MICROS = 15_000_000;
 
   /**
-   * Repeated offers are batched for this long, because each request costs the leader more than an
-   * offer does.
+   * Offers are batched for this long unless one {@link #isUrgent}, because each request costs the
+   * leader more than ten offers do.
    */
   private static final long REPEAT_INTERVAL_MICROS = 500_000;
 
@@ -245,7 +245,7 @@ final class CandidatePipeline {
     if (offers.isEmpty()
         || (now < nextRepeatMicros
             && (capacity == 0 || offers.size() < capacity)
-            && !getQueue(offers.get(0).witness()).isPinned())) {
+            && offers.stream().noneMatch(this::isUrgent))) {
       return;
     }
     offering = true;
@@ -259,6 +259,11 @@ final class CandidatePipeline {
           countedOffers.forEach(tallies::restoreTallies);
           platform.scheduler().scheduleTask(RETRY_MICROS, () -> offering = false);
         });
+  }
+
+  private boolean isUrgent(WitnessOffer offer) {
+    WitnessQueue queue = getQueue(offer.witness());
+    return queue.isPinned() && queue.isExpedited(offer) && offer.witness().sampleGroups() == null;
   }
 
   /**

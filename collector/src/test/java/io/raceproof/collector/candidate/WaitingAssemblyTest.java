@@ -40,6 +40,7 @@ import io.raceproof.protocol.witness.Signature;
 import io.raceproof.protocol.witness.Witness;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
@@ -60,6 +61,7 @@ class WaitingAssemblyTest implements Scheduler, Lookups, Worker, CandidateSink {
   private final TreeMap<Long, List<Runnable>> tasks = new TreeMap<>();
   private final List<PackedCandidate> stored = new ArrayList<>();
   private final List<PackedCandidate> speculative = new ArrayList<>();
+  private final List<Integer> offerCounts = new ArrayList<>();
   private final ConsumerDirectory consumers = new ConsumerDirectory();
   private final List<Event> deliveries = new ArrayList<>();
   private long nowMicros = START_MICROS + 3 * SECOND;
@@ -86,6 +88,26 @@ class WaitingAssemblyTest implements Scheduler, Lookups, Worker, CandidateSink {
 
     assertThat(assembler.getJobCount()).isZero();
     assertThat(assembler.streamBackloggedOffers()).isEmpty();
+  }
+
+  @Test
+  void onlyTheFirstOfferOfAStaleCheckIsSentBeforeItsBatchIsDue() {
+    CandidatePipeline pipeline =
+        new CandidatePipeline(
+            new Platform(this, name -> this, null, null, null, this),
+            CollectorSettings.DEFAULT,
+            this,
+            () -> new WindowView(new Coverage(0, START_MICROS + 2 * SECOND, List.of()), 0),
+            witness -> false,
+            gap -> {});
+    for (int tick = 0; tick < 8; tick++) {
+      pipeline.addWitness(
+          createWitness(tick, START_MICROS, tick == 7 ? Anomaly.OVERWRITTEN_READ : Anomaly.NONE));
+      pipeline.advanceWitnesses(0);
+      runFor(SECOND / 10);
+    }
+
+    assertThat(offerCounts).containsExactly(1, 5, 2);
   }
 
   @Test
@@ -312,19 +334,14 @@ class WaitingAssemblyTest implements Scheduler, Lookups, Worker, CandidateSink {
                 MESSAGE));
   }
 
-  private void addAssembly(long traceId, long micros) {
+  private static Witness createWitness(long traceId, long micros, Anomaly anomaly) {
     EventId access = new EventId(traceId, StepPath.of(1));
-    Witness witness =
-        new Witness(
-            Signature.of(1, 1, 2),
-            traceId,
-            Anomaly.NONE,
-            0,
-            access,
-            access,
-            List.of(),
-            micros,
-            micros);
+    return new Witness(
+        Signature.of(1, 1, 2), traceId, anomaly, 0, access, access, List.of(), micros, micros);
+  }
+
+  private void addAssembly(long traceId, long micros) {
+    Witness witness = createWitness(traceId, micros, Anomaly.NONE);
     CandidateAssembly assembly =
         new CandidateAssembly(
             new WitnessOffer(witness, true, 1), CollectorSettings.DEFAULT, consumers);
@@ -394,7 +411,8 @@ class WaitingAssemblyTest implements Scheduler, Lookups, Worker, CandidateSink {
 
   @Override
   public List<OfferDecision> offerWitnesses(List<WitnessOffer> offers) {
-    throw new UnsupportedOperationException();
+    offerCounts.add(offers.size());
+    return Collections.nCopies(offers.size(), new OfferDecision(false, 60_000));
   }
 
   @Override

@@ -21,13 +21,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 
 /** Receives the collectors' offers and candidates. {@link OfferPolicy} decides on the offers. */
 final class AdmissionService implements CandidateSink {
@@ -269,22 +267,22 @@ final class AdmissionService implements CandidateSink {
     List<StateCommand.Occurrences> batch =
         access.callLocked(
             state -> {
-              Set<Signature> awaited = new HashSet<>(reservations.listSignatures());
-              awaited.addAll(untested.listDeferredSignatures());
-              Predicate<Signature> isStored =
-                  signature ->
-                      state
-                          .getSignatures()
-                          .findHistory(SignatureTable.getId(signature))
-                          .isPresent();
-              unsavedOccurrences.keySet().removeIf(isStored.or(awaited::contains).negate());
-              List<StateCommand.Occurrences> stored =
-                  unsavedOccurrences.entrySet().stream()
-                      .filter(entry -> isStored.test(entry.getKey()))
-                      .limit(MAX_OCCURRENCES_PER_COMMAND)
-                      .map(entry -> new StateCommand.Occurrences(entry.getKey(), entry.getValue()))
-                      .toList();
-              stored.forEach(occurrences -> unsavedOccurrences.remove(occurrences.signature()));
+              Set<Signature> reserved = reservations.listSignatures();
+              List<StateCommand.Occurrences> stored = new ArrayList<>();
+              for (var entries = unsavedOccurrences.entrySet().iterator();
+                  entries.hasNext() && stored.size() < MAX_OCCURRENCES_PER_COMMAND; ) {
+                Map.Entry<Signature, Long> entry = entries.next();
+                Signature signature = entry.getKey();
+                if (state
+                    .getSignatures()
+                    .findHistory(SignatureTable.getId(signature))
+                    .isPresent()) {
+                  stored.add(new StateCommand.Occurrences(signature, entry.getValue()));
+                  entries.remove();
+                } else if (!untested.hasDeferredClass(signature) && !reserved.contains(signature)) {
+                  entries.remove();
+                }
+              }
               return stored;
             });
     if (!batch.isEmpty()) {

@@ -11,14 +11,19 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Commits the commands of concurrent callers as one log entry, because an entry costs more than a
- * job's command does. A caller that finds no commit in progress performs the next one, so a single
- * command never waits. Thread-safe.
+ * job's command does. A caller that finds no commit in progress performs the next one, so a caller
+ * without competitors never waits. Thread-safe.
  */
 final class CommandBatcher {
   private static final int MAX_BATCH_BYTES = 1 << 20;
+
+  /** Follows a commit that had concurrent callers, so that the next one has more commands. */
+  private static final long BATCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /**
    * {@code turn} completes with true if its caller must commit the next batch, and otherwise with
@@ -30,6 +35,9 @@ final class CommandBatcher {
 
   /** Starts with the commands of the commit in progress. Guarded by {@code this}. */
   private final Deque<Submission> submissions = new ArrayDeque<>();
+
+  /** The earliest start of the next commit. Confined to the caller whose turn it is. */
+  private long nextCommitNanos = System.nanoTime();
 
   CommandBatcher(Consensus consensus) {
     this.consensus = consensus;
@@ -54,6 +62,8 @@ final class CommandBatcher {
   }
 
   private void commitBatch() throws IOException {
+    LockSupport.parkNanos(nextCommitNanos - System.nanoTime());
+    long startNanos = System.nanoTime();
     List<byte[]> commands = listNextCommands();
     try {
       consensus.submitCommand(
@@ -62,7 +72,7 @@ final class CommandBatcher {
       failSubmissions(e);
       throw e;
     }
-    completeSubmissions(commands.size());
+    completeSubmissions(commands.size(), startNanos);
   }
 
   private synchronized List<byte[]> listNextCommands() {
@@ -78,7 +88,8 @@ final class CommandBatcher {
     return commands;
   }
 
-  private synchronized void completeSubmissions(int count) {
+  private synchronized void completeSubmissions(int count, long startNanos) {
+    nextCommitNanos = startNanos + (submissions.size() > 1 ? BATCH_DELAY_NANOS : 0);
     for (int index = 0; index < count; index++) {
       submissions.remove().turn.complete(false);
     }

@@ -170,7 +170,15 @@ final class NodeService implements NodeRegistry {
   }
 
   int countSlots() {
-    return listSandboxes().stream().mapToInt(NodeReport.Sandbox::slotCount).sum();
+    Instant cutoff = access.getTime().minus(REPORT_TIMEOUT);
+    int slotCount = 0;
+    for (ReceivedReport received : reports.values()) {
+      NodeReport.Sandbox sandbox = received.report().sandbox();
+      if (sandbox != null && received.receivedAt().isAfter(cutoff)) {
+        slotCount += sandbox.slotCount();
+      }
+    }
+    return slotCount;
   }
 
   /**

@@ -10,6 +10,7 @@ import io.raceproof.controller.state.Priority;
 import io.raceproof.controller.state.SignatureHistory;
 import io.raceproof.protocol.cluster.OfferDecision;
 import io.raceproof.protocol.cluster.WitnessOffer;
+import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.Witness;
 import java.time.Duration;
 import java.time.Instant;
@@ -70,6 +71,7 @@ final class OfferPolicy {
   private final Representatives representatives = new Representatives();
   private final RetrySchedule retries = new RetrySchedule();
   private final RetrySchedule anomalyRetries = new RetrySchedule();
+  private final RetrySchedule sampledAnomalyRetries = new RetrySchedule();
   private final RetrySchedule sampleRetries = new RetrySchedule();
   private Duration retrySpacing = RETRY_SPACING;
   private Duration sampleSpacing = SAMPLE_SPACING;
@@ -97,13 +99,13 @@ final class OfferPolicy {
     Witness witness = offer.witness();
     untested.clearDeferred(witness);
     if (state.getDeletions().precedesDeletion(witness)) {
-      return deferOffer(DEFERRED_MILLIS, now).markObsolete();
+      return deferOffer(witness, DEFERRED_MILLIS, now).markObsolete();
     }
     SignatureHistory history = state.getSignatures().getHistory(witness.signature());
     boolean reported = history.isReported(state.getReports());
     if ((reported && !offer.complete())
         || (!state.hasFormat(3) && history.isProven(witness, state.getReports()))) {
-      return deferOffer(COUNTED_MILLIS, now);
+      return deferOffer(witness, COUNTED_MILLIS, now);
     }
     Optional<Witness> holder = reservations.findHolder(offer, now);
     if (holder.isPresent()) {
@@ -111,7 +113,7 @@ final class OfferPolicy {
         return ACCEPTED;
       }
       // The holder's collector may fail, and this witness may then be the only one.
-      OfferDecision deferral = deferOffer(DEFERRED_MILLIS, now);
+      OfferDecision deferral = deferOffer(witness, DEFERRED_MILLIS, now);
       return history.getClassHistory(witness).isUntested() ? deferral.markUntested() : deferral;
     }
     if (isWaitingSample(state, history, witness, capacity, now)) {
@@ -128,12 +130,13 @@ final class OfferPolicy {
         || (state.hasFormat(3) && history.isUnknownClass(witness))) {
       return reservations.tryReserve(offer, Quota.NEW_INCOMPLETE, now)
           ? ACCEPTED
-          : markDeferred(witness, deferOffer(DEFERRED_MILLIS, now), /* retained= */ true, now);
+          : markDeferred(
+              witness, deferOffer(witness, DEFERRED_MILLIS, now), /* retained= */ true, now);
     }
     return history.shouldShowIncomplete(witness, now)
             && reservations.tryReserve(offer, Quota.REPEATED_INCOMPLETE, now)
         ? ACCEPTED
-        : deferOffer(DEFERRED_MILLIS, now);
+        : deferOffer(witness, DEFERRED_MILLIS, now);
   }
 
   /** Whether similar classes precede this untested one, and the queue is too long for it. */
@@ -204,7 +207,7 @@ final class OfferPolicy {
               && capacity.canAdmitSpare()
               && reservations.tryReserve(offer, Quota.SPARE_REPLAY, now)
           ? ACCEPTED
-          : deferOffer(DEFERRED_MILLIS, now);
+          : deferOffer(witness, DEFERRED_MILLIS, now);
     }
     if (suppressions.needsKey(state, witness, now)
         && capacity.canAdmit(Priority.RESAMPLE, /* recent= */ false, reservations.getCount())
@@ -220,7 +223,8 @@ final class OfferPolicy {
       long delayMillis =
           idleDelayMillis > 0 ? Math.min(idleDelayMillis, MAX_BACKOFF_MILLIS) : RESAMPLE_MILLIS;
       // Offers also carry a report's occurrence counts.
-      return deferOffer(reported ? Math.min(delayMillis, COUNTED_MILLIS) : delayMillis, now);
+      return deferOffer(
+          witness, reported ? Math.min(delayMillis, COUNTED_MILLIS) : delayMillis, now);
     }
     Priority priority =
         history.getPriority(
@@ -243,6 +247,7 @@ final class OfferPolicy {
       quota = Quota.SAMPLE;
     } else if (first && priority == Priority.NEW_ANOMALY) {
       quota = recent ? Quota.RECENT_ANOMALY : Quota.DEFERRED_ANOMALY;
+      quota = witness.sampleGroups() == null ? quota : Quota.SAMPLED_ANOMALY;
     }
     if (admitted && reservations.tryReserve(offer, quota, now)) {
       return ACCEPTED;
@@ -260,11 +265,11 @@ final class OfferPolicy {
     OfferDecision decision =
         switch (quota) {
           case RECENT_ANOMALY -> new OfferDecision(false, DEFERRED_MILLIS);
-          // The shared schedule is minutes long behind a large fleet's harmless classes.
-          case DEFERRED_ANOMALY ->
+          case SAMPLED_ANOMALY ->
               new OfferDecision(
-                  false, anomalyRetries.takeDelayMillis(DEFERRED_MILLIS, retrySpacing, now));
-          default -> deferOffer(first || admitted ? DEFERRED_MILLIS : RESAMPLE_MILLIS, now);
+                  false, sampledAnomalyRetries.takeDelayMillis(DEFERRED_MILLIS, retrySpacing, now));
+          default ->
+              deferOffer(witness, first || admitted ? DEFERRED_MILLIS : RESAMPLE_MILLIS, now);
         };
     return first ? markDeferred(witness, decision, /* retained= */ admitted, now) : decision;
   }
@@ -275,7 +280,12 @@ final class OfferPolicy {
     return new OfferDecision(false, decision.retryAfterMillis(), retained).markUntested();
   }
 
-  private OfferDecision deferOffer(long minDelayMillis, Instant now) {
-    return new OfferDecision(false, retries.takeDelayMillis(minDelayMillis, retrySpacing, now));
+  /** The shared schedule is minutes long behind a large fleet's harmless classes. */
+  private OfferDecision deferOffer(Witness witness, long minDelayMillis, Instant now) {
+    RetrySchedule schedule =
+        witness.anomaly() != Anomaly.NONE && witness.sampleGroups() == null
+            ? anomalyRetries
+            : retries;
+    return new OfferDecision(false, schedule.takeDelayMillis(minDelayMillis, retrySpacing, now));
   }
 }

@@ -69,6 +69,10 @@ public final class RequestQueue {
     }
   }
 
+  public boolean isFull() {
+    return waitPermits.availablePermits() == 0;
+  }
+
   /** Returns how long the oldest waiting request has waited. */
   Duration getDelay() {
     Long oldestNanos = arrivalNanos.peek();

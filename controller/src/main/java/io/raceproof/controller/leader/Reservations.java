@@ -30,10 +30,15 @@ final class Reservations {
    * A limit on the reservations of one {@link #EXCLUSIVE_PERIOD}, before its {@link QuotaScale}.
    */
   enum Quota {
-    /** Untested anomalous classes that appeared recently. A backlog cannot use this quota. */
+    /** Untested stale checks that appeared recently. A backlog cannot use this quota. */
     RECENT_ANOMALY(128),
-    /** Such classes of code without a representative, once they are no longer recent. */
+    /** Such classes, once they are no longer recent. */
     DEFERRED_ANOMALY(128),
+    /**
+     * Untested anomalies that may be cache fills or blind writes, of code without a representative.
+     * A large fleet has thousands.
+     */
+    SAMPLED_ANOMALY(128),
     OTHER_REPLAY(64),
     /** A second witness of an untested class that is in the queue. */
     SPARE_REPLAY(16),

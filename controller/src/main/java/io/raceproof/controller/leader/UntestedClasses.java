@@ -8,11 +8,12 @@ import io.raceproof.protocol.witness.Witness;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * What one leader remembers of the classes that were offered without a verdict: when each appeared,
@@ -24,16 +25,30 @@ final class UntestedClasses {
   private static final Duration OFFER_TIMEOUT = Duration.ofSeconds(20);
 
   private final FirstOfferTimes firstOfferTimes = new FirstOfferTimes();
-  private final Map<ClassKey, Instant> retryTimes = new HashMap<>();
+  private final Map<ClassKey, Deferral> deferrals = new HashMap<>();
+  private final Map<Signature, Integer> deferralCountsBySignature = new HashMap<>();
 
-  /** The keys of {@link #retryTimes} whose witnesses no collector has to keep. */
-  private final Set<ClassKey> droppedClasses = new HashSet<>();
+  // Each deferral is in one of these, so that an expiry reads no other.
+  private final NavigableSet<Deferral> keptDeferrals = new TreeSet<>();
+  private final NavigableSet<Deferral> droppedDeferrals = new TreeSet<>();
+  private long nextSequence;
 
   /** The classes that were deferred since the last {@link #takeUnsavedClasses}. */
   private final Set<ClassKey> unsavedClasses = new LinkedHashSet<>();
 
   private final Map<Long, OfferBacklog> backlogsByIncarnation = new HashMap<>();
   private long shedCount;
+
+  /** {@code dropped} is whether no collector has to keep the class's witness. */
+  private record Deferral(ClassKey key, long retryMillis, long sequence, boolean dropped)
+      implements Comparable<Deferral> {
+    @Override
+    public int compareTo(Deferral other) {
+      return retryMillis != other.retryMillis
+          ? Long.compare(retryMillis, other.retryMillis)
+          : Long.compare(sequence, other.sequence);
+    }
+  }
 
   /** Returns the time since the first offer of the witness's class. */
   Duration recordOffer(Witness witness, Instant now) {
@@ -46,14 +61,30 @@ final class UntestedClasses {
   }
 
   void markDeferred(Witness witness, Instant retryAt) {
-    retryTimes.put(ClassKey.of(witness), retryAt);
-    unsavedClasses.add(ClassKey.of(witness));
+    addDeferral(ClassKey.of(witness), retryAt, /* dropped= */ false);
   }
 
   /** Records that no collector has to keep {@code witness}. Its class may still recur. */
   void markDropped(Witness witness, Instant retryAt) {
-    markDeferred(witness, retryAt);
-    droppedClasses.add(ClassKey.of(witness));
+    addDeferral(ClassKey.of(witness), retryAt, /* dropped= */ true);
+  }
+
+  private void addDeferral(ClassKey key, Instant retryAt, boolean dropped) {
+    removeDeferral(key);
+    Deferral deferral = new Deferral(key, retryAt.toEpochMilli(), nextSequence++, dropped);
+    deferrals.put(key, deferral);
+    (dropped ? droppedDeferrals : keptDeferrals).add(deferral);
+    deferralCountsBySignature.merge(key.signature(), 1, Integer::sum);
+    unsavedClasses.add(key);
+  }
+
+  private void removeDeferral(ClassKey key) {
+    Deferral deferral = deferrals.remove(key);
+    if (deferral != null) {
+      (deferral.dropped ? droppedDeferrals : keptDeferrals).remove(deferral);
+      deferralCountsBySignature.computeIfPresent(
+          key.signature(), (signature, count) -> count == 1 ? null : count - 1);
+    }
   }
 
   /** The first total from a collector is not counted, because an earlier leader may have. */
@@ -65,9 +96,9 @@ final class UntestedClasses {
   }
 
   void clearDeferred(Witness witness) {
-    droppedClasses.remove(ClassKey.of(witness));
-    retryTimes.remove(ClassKey.of(witness));
-    unsavedClasses.remove(ClassKey.of(witness));
+    ClassKey key = ClassKey.of(witness);
+    removeDeferral(key);
+    unsavedClasses.remove(key);
   }
 
   List<ClassKey> takeUnsavedClasses() {
@@ -91,26 +122,24 @@ final class UntestedClasses {
         .removeIf(incarnation -> map.findCollector(incarnation).isEmpty());
     boolean offersAreTimely =
         backlogsByIncarnation.values().stream().noneMatch(OfferBacklog::delaysOffers);
-    int previousCount = retryTimes.size();
     Instant cutoff = now.minus(OFFER_TIMEOUT);
-    retryTimes
-        .entrySet()
-        .removeIf(
-            entry ->
-                cutoff.isAfter(entry.getValue())
-                    && (offersAreTimely
-                        || droppedClasses.contains(entry.getKey())
-                        || cutoff.minus(OfferDecision.MAX_DEFERRAL).isAfter(entry.getValue())));
-    droppedClasses.retainAll(retryTimes.keySet());
-    shedCount += previousCount - retryTimes.size();
+    shedBefore(droppedDeferrals, cutoff);
+    shedBefore(keptDeferrals, offersAreTimely ? cutoff : cutoff.minus(OfferDecision.MAX_DEFERRAL));
   }
 
-  List<Signature> listDeferredSignatures() {
-    return retryTimes.keySet().stream().map(ClassKey::signature).toList();
+  private void shedBefore(NavigableSet<Deferral> ordered, Instant cutoff) {
+    while (!ordered.isEmpty() && ordered.first().retryMillis < cutoff.toEpochMilli()) {
+      removeDeferral(ordered.first().key);
+      shedCount++;
+    }
+  }
+
+  boolean hasDeferredClass(Signature signature) {
+    return deferralCountsBySignature.containsKey(signature);
   }
 
   int getDeferredCount() {
-    return retryTimes.size()
+    return deferrals.size()
         + backlogsByIncarnation.values().stream().mapToInt(OfferBacklog::unofferedClassCount).sum();
   }
 

@@ -21,6 +21,7 @@ import io.raceproof.protocol.cluster.WitnessOffer;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.status.NodeStatus;
 import io.raceproof.protocol.witness.Anomaly;
+import io.raceproof.protocol.witness.SampleGroups;
 import io.raceproof.protocol.witness.Witness;
 import java.io.IOException;
 import java.time.Duration;
@@ -72,6 +73,44 @@ class LeaderLoadTest {
     assertThat(harmless.get(19_999).retryAfterMillis()).isGreaterThan(9000);
     assertThat(repeated).filteredOn(OfferDecision::accepted).hasSize(128);
     assertThat(repeated).allMatch(decision -> decision.retryAfterMillis() <= 1000);
+  }
+
+  @Test
+  void singleSlowCandidatesDoNotReduceTheAcceptedOffers() throws IOException {
+    AtomicInteger commitCount = new AtomicInteger();
+    leader.beforeCommit =
+        () -> leader.now = leader.now.plusMillis(commitCount.incrementAndGet() % 8 == 0 ? 1200 : 0);
+
+    assertThat(storeAcceptedCandidates()).isEqualTo(128);
+    assertThat(storeAcceptedCandidates()).isEqualTo(128);
+  }
+
+  @Test
+  void staleCheckIsAcceptedAmongAnyNumberOfNewCacheFills() throws IOException {
+    List<Witness> fills =
+        createWitnesses(1000, Anomaly.OVERWRITTEN_READ).stream()
+            .map(
+                fill ->
+                    fill.withSampleGroups(
+                        new SampleGroups(List.of(nextSignature++), List.of(nextSignature++))))
+            .toList();
+    assertThat(offerWitnesses(fills)).filteredOn(OfferDecision::accepted).hasSize(128);
+
+    assertThat(offerWitnesses(createWitnesses(10, Anomaly.OVERWRITTEN_READ)))
+        .allMatch(OfferDecision::accepted);
+  }
+
+  @Test
+  void secondWitnessOfAStaleCheckDoesNotWaitForTheRetriesOfHarmlessClasses() throws IOException {
+    Witness first = createWitnesses(1, Anomaly.OVERWRITTEN_READ).get(0);
+    leader.offerWitness(first);
+    offerWitnesses(createWitnesses(20_000, Anomaly.NONE));
+
+    OfferDecision second =
+        leader.offerWitness(Samples.moveWitness(first, leader.now.plusMillis(1)));
+
+    assertThat(second.accepted()).isFalse();
+    assertThat(second.retryAfterMillis()).isEqualTo(1000);
   }
 
   private List<Witness> createWitnesses(int count, Anomaly anomaly) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.json.UTF8JsonGenerator;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -29,6 +30,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
 
@@ -90,6 +92,16 @@ public final class Json {
     }
   }
 
+  /** The JDK's encoder gives the same text as Jackson's, with vector instructions. */
+  static void writeBase64(Bytes value, JsonGenerator generator) throws IOException {
+    if (generator instanceof UTF8JsonGenerator) {
+      byte[] text = Base64.getEncoder().encode(value.unwrap());
+      generator.writeRawUTF8String(text, 0, text.length);
+    } else {
+      generator.writeBinary(value.unwrap());
+    }
+  }
+
   /** Omits a record's derived getters. */
   private static final class RecordComponentFilter extends BeanSerializerModifier {
     private static final long serialVersionUID = 1L;
@@ -116,7 +128,7 @@ public final class Json {
           instanceof SharedValueJson.WriteTable table) {
         table.writeBytes(value, generator);
       } else {
-        generator.writeBinary(value.unwrap());
+        writeBase64(value, generator);
       }
     }
   }

@@ -60,13 +60,13 @@ public final class SharedValueJson {
         if (discardsOutput) {
           generator.writeNull();
         } else {
-          generator.writeBinary(value.unwrap());
+          Json.writeBase64(value, generator);
         }
         return;
       }
       Integer index = large ? indexes.get(value) : null;
       if (index == null) {
-        generator.writeBinary(value.unwrap());
+        Json.writeBase64(value, generator);
       } else {
         generator.writeNumber(index);
       }
@@ -98,7 +98,7 @@ public final class SharedValueJson {
       generator.writeArrayFieldStart(TABLE_FIELD);
       for (Bytes shared : table.counts.keySet()) {
         indexes.put(shared, indexes.size());
-        generator.writeBinary(shared.unwrap());
+        Json.writeBase64(shared, generator);
       }
       generator.writeEndArray();
       generator.writeFieldName("value");

@@ -166,7 +166,9 @@ final class NodeRoutes {
     }
     Object service = getControlService(method);
     Optional<RequestQueue> queue =
-        method.findQueue(backend.requireController().getService(BulkQueues.class));
+        method.findQueue(
+            backend.requireController().getService(BulkQueues.class),
+            context.queryParam(ControlMethod.LIKELY_BUG_PARAMETER) != null);
     context
         .result(
             queue.isEmpty()

@@ -13,6 +13,7 @@ import io.raceproof.protocol.cluster.EmitterRoster;
 import io.raceproof.protocol.cluster.FindingStore;
 import io.raceproof.protocol.cluster.NodeDirectory;
 import io.raceproof.protocol.cluster.NodeRegistry;
+import io.raceproof.protocol.cluster.PackedCandidate;
 import io.raceproof.protocol.cluster.ReaderRegistry;
 import io.raceproof.protocol.cluster.ReplayQueue;
 import io.raceproof.protocol.cluster.RevisionSource;
@@ -21,6 +22,7 @@ import io.raceproof.protocol.cluster.WebhookState;
 import io.raceproof.protocol.codec.FormatException;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.protocol.json.SharedValueJson;
+import io.raceproof.protocol.witness.Anomaly;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.lang.reflect.Method;
@@ -43,6 +45,10 @@ import org.jspecify.annotations.Nullable;
  */
 public record ControlMethod(Method method) {
   public static final String PATH = "/internal/control/";
+
+  /** A query parameter, because a request's queue is chosen before its body is parsed. */
+  public static final String LIKELY_BUG_PARAMETER = "likely_bug";
+
   private static final Map<String, ControlMethod> METHODS =
       Stream.of(
               CandidateSink.class,
@@ -108,8 +114,15 @@ public record ControlMethod(Method method) {
   NodeClient.Request encodeRequest(Object[] arguments) {
     var array = Json.MAPPER.createArrayNode();
     Stream.of(arguments).forEach(array::addPOJO);
+    boolean likelyBug =
+        arguments.length > 0
+            && arguments[0] instanceof PackedCandidate candidate
+            && candidate.witness().anomaly() != Anomaly.NONE
+            && !candidate.conflict().hints().likelyHarmless();
     return NodeClient.Request.post(
-        PATH + method.getName(), SharedValueJson.encodeValue(array), getTimeout());
+        PATH + method.getName() + (likelyBug ? "?" + LIKELY_BUG_PARAMETER + "=true" : ""),
+        SharedValueJson.encodeValue(array),
+        getTimeout());
   }
 
   @Nullable Object decodeResult(byte[] body) throws IOException {
@@ -127,9 +140,13 @@ public record ControlMethod(Method method) {
   }
 
   /** Returns the queue in which the leader parses and serves this method, if it is bulk work. */
-  public Optional<RequestQueue> findQueue(BulkQueues queues) {
+  public Optional<RequestQueue> findQueue(BulkQueues queues, boolean likelyBug) {
     return switch (method.getName()) {
-      case "submitCandidate", "submitSpeculativeCandidate" -> Optional.of(queues.candidates());
+      case "submitCandidate", "submitSpeculativeCandidate" ->
+          Optional.of(
+              likelyBug && !queues.likelyBugs().isFull()
+                  ? queues.likelyBugs()
+                  : queues.candidates());
       case "offerWitnesses" -> Optional.of(queues.offers());
       case "reportReaderSites" -> Optional.of(queues.readerSites());
       default -> Optional.empty();

@@ -50,6 +50,10 @@ class BulkRoutesTest {
             .as(entry.getKey())
             .isEqualTo(OVERLOADED);
       }
+      String likelyBug = "submitCandidate?" + ControlMethod.LIKELY_BUG_PARAMETER + "=true";
+      assertThat(postMalformedBody(node, likelyBug)).isEqualTo(MALFORMED);
+      fillQueue(queues.likelyBugs(), threads, release);
+      assertThat(postMalformedBody(node, likelyBug)).isEqualTo(OVERLOADED);
       assertThat(postMalformedBody(node, "sendHeartbeat")).isEqualTo(MALFORMED);
     } finally {
       release.complete(true);
