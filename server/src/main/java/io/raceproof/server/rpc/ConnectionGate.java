@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ConnectionGate {
   static final int MAX_IDLE_COUNT = 32;
-  static final Duration IDLE_TIMEOUT = Duration.ofSeconds(240);
+  static final Duration IDLE_TIMEOUT = Duration.ofMinutes(4);
 
   /** The right to send one request. Its holder must pass it to {@link #releasePermit}. */
   static final class Permit {}

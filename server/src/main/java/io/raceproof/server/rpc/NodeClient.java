@@ -52,7 +52,7 @@ public final class NodeClient implements PeerTransport {
       Executors.newCachedThreadPool(task -> DaemonThreads.createThread("node-client", task));
 
   /** How long a connection still waits for a response after its request's timeout. */
-  private static final Duration LINGER_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration LINGER_TIMEOUT = Duration.ofMinutes(1);
 
   /** Exceeds {@link #CONNECT_TIMEOUT}, so only a peer that delays its handshake reaches it. */
   private static final Duration SETUP_TIMEOUT = Duration.ofSeconds(3);

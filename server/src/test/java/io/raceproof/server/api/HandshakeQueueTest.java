@@ -40,7 +40,7 @@ import org.junit.jupiter.api.io.TempDir;
 class HandshakeQueueTest {
   private static final int MAX_HANDSHAKE_COUNT = 2;
   private static final int CALLER_COUNT = 12;
-  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
   private static Credentials credentials;
 
