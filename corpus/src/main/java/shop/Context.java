@@ -1,5 +1,6 @@
 package shop;
 
+import com.google.gson.annotations.JsonAdapter;
 import com.zaxxer.hikari.HikariDataSource;
 import java.io.IOException;
 import java.net.http.HttpResponse;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -27,7 +29,7 @@ import redis.clients.jedis.params.SetParams;
  * <p>In SQL, "@" expands to the flow's table prefix, and :id, :user and :amount bind the input.
  */
 public class Context {
-  public record Input(long id, String user, long amount) {}
+  public record Input(@JsonAdapter(Ids.JsonForm.class) long id, String user, long amount) {}
 
   public interface Block {
     void run() throws Exception;
@@ -45,6 +47,8 @@ public class Context {
 
   static final HikariDataSource DATABASE = createDataSource();
   private static final JedisPooled REDIS = createRedisClient();
+  // The first Proxy in front of the services. Only the Driver's process has this property.
+  private static final Integer PROXY_PORT = Integer.getInteger("shop.proxyPort");
   private static final Pattern PARAMETER = Pattern.compile(":(id|user|amount)\\b|\\?");
   private static final String UNLOCK_SCRIPT =
       "if redis.call('get', KEYS[1]) == ARGV[1] then return redis.call('del', KEYS[1]) end return 0";
@@ -89,7 +93,7 @@ public class Context {
   }
 
   public String toKey(String part) {
-    return flow.name + ":" + part + ":" + id;
+    return flow.name + ":" + part + ":" + Ids.formatId(id);
   }
 
   public String getString(String part) {
@@ -300,8 +304,12 @@ public class Context {
 
   public HttpResponse<String> sendRequest(String operation, Input input) throws Exception {
     Flow.Endpoint endpoint = flow.endpoints.get(operation);
-    return Http.sendRequest(
-        endpoint.method(), endpoint.service().getPort(), flow.getPath(operation) + id, input, null);
+    String path = flow.getPath(operation) + Ids.formatId(id);
+    if (PROXY_PORT == null) {
+      return Http.sendRequest(endpoint.method(), endpoint.service().getPort(), path, input, null);
+    }
+    String prefix = "/" + endpoint.service().name().toLowerCase(Locale.ROOT);
+    return Http.sendRequest(endpoint.method(), PROXY_PORT, prefix + path, input, null);
   }
 
   /** Forwards the input to {@code operation}, and returns false if its service rejects it. */

@@ -6,10 +6,10 @@ import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Prints the schema, or drives and audits flows. Arguments: schema|drive|serial, and
+ * Prints the schema or the labels, or drives and audits flows. Arguments: schema|labels|drive|serial, and
  * comma-separated names.
  */
 public final class Driver {
@@ -24,7 +24,7 @@ public final class Driver {
 
   private static final int TRIAL_COUNT = 4;
   private static final int MAX_TRIAL_COUNT = 12;
-  private final AtomicLong nextId = new AtomicLong(410_000);
+  private final AtomicInteger entityCount = new AtomicInteger();
   private final Gateway gateway = new Gateway();
   private final boolean serial;
 
@@ -43,6 +43,10 @@ public final class Driver {
     }
     if (arguments[0].equals("schema")) {
       flows.forEach(flow -> flow.tables.forEach(System.out::println));
+      return;
+    }
+    if (arguments[0].equals("labels")) {
+      flows.forEach(flow -> System.out.println(flow.name + " " + flow.label));
       return;
     }
     try {
@@ -80,7 +84,7 @@ public final class Driver {
     while (trialCount
         < (flow.label == Flow.Label.BUG && violationCount == 0 ? MAX_TRIAL_COUNT : TRIAL_COUNT)) {
       trialCount++;
-      Trial trial = new Trial(flow, nextId.addAndGet(7), gateway);
+      Trial trial = new Trial(flow, Ids.createId(entityCount.incrementAndGet()), gateway);
       try {
         trial.runScript(requestExecutor);
         if (!flow.invariant.holds(trial)) {

@@ -1,5 +1,6 @@
 package shop;
 
+import com.google.gson.annotations.JsonAdapter;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -9,7 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** A fake payment gateway that honors idempotency keys and declines amounts above 9,000. */
 final class Gateway {
-  record Payment(long reference, long amount) {}
+  record Payment(@JsonAdapter(Ids.JsonForm.class) long reference, long amount) {}
 
   private record Entry(String id, String endpoint, Payment payment) {}
 

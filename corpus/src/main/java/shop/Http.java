@@ -16,7 +16,7 @@ import java.util.concurrent.Executors;
 /** JSON over HTTP on the loopback interface. */
 public final class Http {
   public static final Gson JSON = new Gson();
-  private static final HttpClient CLIENT =
+  static final HttpClient CLIENT =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
   private Http() {}
@@ -50,7 +50,11 @@ public final class Http {
   }
 
   static void sendResponse(HttpExchange exchange, int status, Object body) throws IOException {
-    byte[] bytes = JSON.toJson(body).getBytes(StandardCharsets.UTF_8);
+    String json = JSON.toJson(body);
+    if (RequestIds.ENABLED) {
+      json = RequestIds.addRequestId(json, exchange.getResponseHeaders()::set);
+    }
+    byte[] bytes = json.getBytes(StandardCharsets.UTF_8);
     exchange.getResponseHeaders().set("Content-Type", "application/json");
     exchange.sendResponseHeaders(status, bytes.length);
     exchange.getResponseBody().write(bytes);

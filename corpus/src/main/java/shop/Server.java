@@ -53,7 +53,7 @@ public final class Server {
           endpoint.readsBody()
               ? Http.readBody(exchange, Context.Input.class)
               : new Context.Input(
-                  Long.parseLong(path.substring(path.lastIndexOf('/') + 1)), "guest", 0);
+                  Ids.parseId(path.substring(path.lastIndexOf('/') + 1)), "guest", 0);
       Object result = endpoint.handler().handle(new Context(flow, input));
       if (result instanceof Reply reply) {
         Http.sendResponse(exchange, reply.status(), reply.toEnvelope());

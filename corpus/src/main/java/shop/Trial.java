@@ -59,12 +59,13 @@ public final class Trial extends Context {
     Thread.sleep(parseLong(match.group(3)));
     String operation = match.group(1);
     Input input =
-        new Input(id, "u" + id + userIndex, match.group(2) == null ? 1 : parseLong(match.group(2)));
+        new Input(id, Ids.createUserName(id, userIndex), match.group(2) == null ? 1 : parseLong(match.group(2)));
     if (flow.clientWorkflows.containsKey(operation)) {
       return responses.add(runClientWorkflow(operation, input));
     }
     var response = sendRequest(operation, input);
-    return responses.add(new Response(operation, response.statusCode(), response.body()));
+    String body = RequestIds.removeRequestId(response.body());
+    return responses.add(new Response(operation, response.statusCode(), body));
   }
 
   private Response runClientWorkflow(String operation, Input input) throws Exception {

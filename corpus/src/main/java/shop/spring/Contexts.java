@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.springframework.context.annotation.Configuration;
 import org.springframework.core.MethodParameter;
+import org.springframework.format.FormatterRegistry;
 import org.springframework.web.bind.support.WebDataBinderFactory;
 import org.springframework.web.context.request.NativeWebRequest;
 import org.springframework.web.method.support.HandlerMethodArgumentResolver;
@@ -15,7 +16,8 @@ import org.springframework.web.servlet.config.annotation.WebMvcConfigurer;
 import shop.Catalog;
 import shop.Context;
 import shop.Flow;
-import tools.jackson.databind.json.JsonMapper;
+import shop.Http;
+import shop.Ids;
 
 /**
  * Supplies the {@link Context} of controller methods and jobs, for its input, Redis, the gateway
@@ -28,6 +30,11 @@ public class Contexts implements WebMvcConfigurer, HandlerMethodArgumentResolver
 
   public Context createJobContext(String flowName, long id, long amount) {
     return new Context(flowsByName.get(flowName), new Context.Input(id, "system", amount));
+  }
+
+  @Override
+  public void addFormatters(FormatterRegistry registry) {
+    registry.addConverter(String.class, Long.class, Ids::parseId);
   }
 
   @Override
@@ -52,8 +59,8 @@ public class Contexts implements WebMvcConfigurer, HandlerMethodArgumentResolver
     String[] segments = request.getRequestURI().split("/");
     Context.Input input =
         request.getMethod().equals("POST")
-            ? JsonMapper.shared().readValue(request.getInputStream(), Context.Input.class)
-            : new Context.Input(Long.parseLong(segments[4]), "guest", 0);
+            ? Http.JSON.fromJson(request.getReader(), Context.Input.class)
+            : new Context.Input(Ids.parseId(segments[4]), "guest", 0);
     return new Context(flowsByName.get(segments[2]), input);
   }
 }

@@ -15,10 +15,18 @@ import org.springframework.web.bind.annotation.RestControllerAdvice;
 import org.springframework.web.servlet.mvc.method.annotation.ResponseBodyAdvice;
 import shop.Context;
 import shop.Reply;
+import shop.RequestIds;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Renders a {@link Reply} and a rejection as the plain services do, and a conflict as 409. */
 @RestControllerAdvice
 class ResponseAdvice implements ResponseBodyAdvice<Object> {
+  private final JsonMapper mapper;
+
+  ResponseAdvice(JsonMapper mapper) {
+    this.mapper = mapper;
+  }
+
   @ExceptionHandler
   ResponseEntity<?> handleRejection(Context.RejectedException rejection) {
     return ResponseEntity.status(rejection.status).body(Map.of("error", rejection.getMessage()));
@@ -43,10 +51,15 @@ class ResponseAdvice implements ResponseBodyAdvice<Object> {
       Class<? extends HttpMessageConverter<?>> converterType,
       ServerHttpRequest request,
       ServerHttpResponse response) {
+    Object content = body;
     if (body instanceof Reply reply) {
       response.setStatusCode(HttpStatusCode.valueOf(reply.status()));
-      return reply.toEnvelope();
+      content = reply.toEnvelope();
     }
-    return body;
+    if (!RequestIds.ENABLED || !MediaType.APPLICATION_JSON.isCompatibleWith(contentType)) {
+      return content;
+    }
+    return mapper.readTree(
+        RequestIds.addRequestId(mapper.writeValueAsString(content), response.getHeaders()::set));
   }
 }
