@@ -9,8 +9,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Prints the schema or the labels, or drives and audits flows. Arguments: schema|labels|drive|serial, and
- * comma-separated names.
+ * Prints the schema or the labels, or drives and audits flows. Arguments: schema|labels|drive|serial, comma-separated names, and for the last two the number of trials.
  */
 public final class Driver {
   private record Audit(
@@ -22,13 +21,14 @@ public final class Driver {
       int violationCount,
       TreeSet<String> errors) {}
 
-  private static final int TRIAL_COUNT = 4;
   private static final int MAX_TRIAL_COUNT = 12;
   private final AtomicInteger entityCount = new AtomicInteger();
   private final Gateway gateway = new Gateway();
   private final boolean serial;
+  private final int minTrialCount;
 
-  private Driver(boolean serial) {
+  private Driver(boolean serial, int minTrialCount) {
+    this.minTrialCount = minTrialCount;
     this.serial = serial;
   }
 
@@ -52,7 +52,7 @@ public final class Driver {
     try {
       System.out.println(
           Http.JSON.toJson(
-              new Driver(arguments[0].equals("serial"))
+              new Driver(arguments[0].equals("serial"), Integer.parseInt(arguments[2]))
                   .auditFlows(flows.stream().filter(flow -> names.contains(flow.name)).toList())));
       System.exit(0);
     } catch (Exception e) {
@@ -81,8 +81,8 @@ public final class Driver {
     int violationCount = 0;
     int trialCount = 0;
     TreeSet<String> errors = new TreeSet<>();
-    while (trialCount
-        < (flow.label == Flow.Label.BUG && violationCount == 0 ? MAX_TRIAL_COUNT : TRIAL_COUNT)) {
+    while (trialCount < minTrialCount
+        || (flow.label == Flow.Label.BUG && violationCount == 0 && trialCount < MAX_TRIAL_COUNT)) {
       trialCount++;
       Trial trial = new Trial(flow, Ids.createId(entityCount.incrementAndGet()), gateway);
       try {

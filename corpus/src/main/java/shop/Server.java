@@ -4,6 +4,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.util.Collections;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Executors;
@@ -28,13 +29,19 @@ public final class Server {
             }
           });
       for (Flow.Job job : flow.jobs) {
-        if (job.service() == service) {
+        if (job.service() == service && isSelected(flow)) {
           scheduler.scheduleWithFixedDelay(
               () -> runJob(flow, job), 500, 500, TimeUnit.MILLISECONDS);
         }
       }
     }
     server.start();
+  }
+
+  /** SHOP_FLOWS has the comma-separated names of the flows that get traffic, or is empty for all. */
+  private static boolean isSelected(Flow flow) {
+    String names = System.getenv().getOrDefault("SHOP_FLOWS", "");
+    return names.isEmpty() || List.of(names.split(",")).contains(flow.name);
   }
 
   private static void runJob(Flow flow, Flow.Job job) {
