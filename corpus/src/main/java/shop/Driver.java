@@ -9,7 +9,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Prints the schema or the labels, or drives and audits flows. Arguments: schema|labels|drive|serial, comma-separated names, and for the last two the number of trials.
+ * Prints the schema or the labels, or drives and audits flows. Arguments:
+ * schema|labels|drive|serial, comma-separated names, and for the last two the number of trials.
  */
 public final class Driver {
   private record Audit(

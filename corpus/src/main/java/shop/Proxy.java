@@ -13,9 +13,9 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 
 /**
- * Forwards each request and its response unchanged. Arguments: all|content for the headers
- * to forward, its own port, and the next proxy's port. The last proxy has no third argument: it
- * sends {@code /SERVICE/PATH} to that service as {@code /PATH}.
+ * Forwards each request and its response unchanged. Arguments: all|content for the headers to
+ * forward, its own port, and the next proxy's port. The last proxy has no third argument: it sends
+ * {@code /SERVICE/PATH} to that service as {@code /PATH}.
  */
 public final class Proxy {
   private static final Set<String> CONNECTION_HEADERS =

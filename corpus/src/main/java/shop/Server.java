@@ -38,7 +38,9 @@ public final class Server {
     server.start();
   }
 
-  /** SHOP_FLOWS has the comma-separated names of the flows that get traffic, or is empty for all. */
+  /**
+   * SHOP_FLOWS has the comma-separated names of the flows that get traffic, or is empty for all.
+   */
   private static boolean isSelected(Flow flow) {
     String names = System.getenv().getOrDefault("SHOP_FLOWS", "");
     return names.isEmpty() || List.of(names.split(",")).contains(flow.name);

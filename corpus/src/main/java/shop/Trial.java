@@ -59,7 +59,10 @@ public final class Trial extends Context {
     Thread.sleep(parseLong(match.group(3)));
     String operation = match.group(1);
     Input input =
-        new Input(id, Ids.createUserName(id, userIndex), match.group(2) == null ? 1 : parseLong(match.group(2)));
+        new Input(
+            id,
+            Ids.createUserName(id, userIndex),
+            match.group(2) == null ? 1 : parseLong(match.group(2)));
     if (flow.clientWorkflows.containsKey(operation)) {
       return responses.add(runClientWorkflow(operation, input));
     }
