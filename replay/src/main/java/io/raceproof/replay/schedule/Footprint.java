@@ -43,15 +43,9 @@ record Footprint(int actor, String stepKey, List<Access> accesses, List<Access> 
    */
   static List<Footprint> listAll(RunResult result) {
     List<Event> completed = result.run().steps().stream().map(RunStep::event).toList();
-    Map<EventId, Long> completionIndexes = new HashMap<>();
-    for (Event event : completed) {
-      if (event.kind() == EventKind.COMMAND) {
-        completionIndexes.put(event.getId(), (long) completionIndexes.size());
-      }
-    }
+    Map<EventId, Long> times = assignTimes(result.operations(), completed);
     return OperationOrder.sortByTime(
-            result.operations(),
-            step -> Optional.ofNullable(completionIndexes.get(step.event().getId())))
+            result.operations(), step -> Optional.ofNullable(times.get(step.event().getId())))
         .stream()
         .map(
             step ->
@@ -63,6 +57,27 @@ record Footprint(int actor, String stepKey, List<Access> accesses, List<Access> 
                         .map(driver -> driver.listLatentAccesses(step.event(), completed))
                         .orElse(List.of())))
         .toList();
+  }
+
+  /**
+   * Orders the {@code released} operations by their release, but each command after all that
+   * completed before it. A call keeps its position, since it completes only with its callee.
+   */
+  private static Map<EventId, Long> assignTimes(List<RunStep> released, List<Event> completed) {
+    long releaseInterval = completed.size() + 1L;
+    Map<EventId, Long> times = new HashMap<>();
+    for (int index = 0; index < released.size(); index++) {
+      times.put(released.get(index).event().getId(), index * releaseInterval);
+    }
+    long latestTime = 0;
+    for (Event event : completed) {
+      Long releaseTime = times.get(event.getId());
+      if (event.kind() == EventKind.COMMAND && releaseTime != null) {
+        latestTime = Math.max(latestTime + 1, releaseTime);
+        times.put(event.getId(), latestTime);
+      }
+    }
+    return times;
   }
 
   private static List<Access> listAccesses(RunStep step, List<Event> runEvents) {

@@ -37,7 +37,9 @@ record ModelProgram(List<List<Instruction>> actors) {
     /** Sets the key if it is 0, and otherwise skips the next instruction. */
     CLAIM(AccessType.CLAIM),
     /** A read that the outside order puts after the first two instructions of the first actor. */
-    RECEIVE(AccessType.READ);
+    RECEIVE(AccessType.READ),
+    /** A call to another service, which accesses no key. */
+    CALL(AccessType.READ);
 
     final AccessType type;
 
@@ -134,10 +136,13 @@ record ModelProgram(List<List<Instruction>> actors) {
           Scheduler.listOrderWaits(moves, move.get(), IntStream.of(counts).boxed().toList()));
       counts[actor]++;
       String stepKey = actor + "#" + machine.positions[actor];
+      Opcode opcode = actors.get(actor).get(machine.positions[actor]).opcode;
       Access access = machine.executeInstruction(actor);
+      TraceBuilder trace = new TraceBuilder(steps.size() + 1L, 0, 0);
       Event event =
-          new TraceBuilder(steps.size() + 1L, 0, 0)
-              .addAccess(0, access.type(), access.resource().key(), 0)
+          (opcode == Opcode.CALL
+                  ? trace.addCall(0, 0, "/next", "")
+                  : trace.addAccess(0, access.type(), access.resource().key(), 0))
               .getLastEvent();
       steps.add(new RunStep(actor, stepKey, event, RunStep.Execution.LIVE));
     }
@@ -182,13 +187,13 @@ record ModelProgram(List<List<Instruction>> actors) {
       values.put(
           instruction.key,
           switch (opcode) {
-            case READ, BRANCH, RECEIVE -> before;
+            case READ, BRANCH, RECEIVE, CALL -> before;
             case WRITE -> registers[actor] * 7 + actor + 2;
             case DELETE -> 0L;
             case ADD, DRAW -> before + 1;
             case CLAIM -> before == 0 ? actor + 1 : before;
           });
-      if (opcode.type.isRead() && opcode != Opcode.ADD) {
+      if (opcode.type.isRead() && opcode != Opcode.ADD && opcode != Opcode.CALL) {
         registers[actor] = registers[actor] * 31 + before + 1;
       }
       boolean failedClaim = opcode == Opcode.CLAIM && before != 0;

@@ -22,6 +22,7 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ScheduleSearchTest {
   @Property(tries = 3000)
@@ -37,6 +38,27 @@ class ScheduleSearchTest {
   @Property(tries = 3000)
   void reachesEveryOutcomeAroundHiddenMonitors(@ForAll long seed) {
     assertComplete(generateProgram(seed, 2, 6, true));
+  }
+
+  @Property(tries = 500)
+  void reachesEveryOutcomeBehindPassThroughServices(@ForAll long seed) {
+    ModelProgram.Instruction call =
+        new ModelProgram.Instruction(ModelProgram.Opcode.CALL, "x", false);
+    assertComplete(
+        new ModelProgram(
+            generateProgram(seed, 2, 4, true).actors().stream()
+                .map(actor -> Stream.concat(Stream.of(call, call), actor.stream()).toList())
+                .toList()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"READ x, WRITE x", "READ x locked, WRITE x locked, WRITE y locked, READ z"})
+  void runsNoFurtherSchedulesBehindPassThroughServices(String actor) {
+    String proxied = "CALL x, ".repeat(4) + actor;
+
+    assertThat(searchProgram(ModelProgram.parse(proxied, proxied)).size())
+        .isLessThanOrEqualTo(searchProgram(ModelProgram.parse(actor, actor)).size() + 1);
   }
 
   @Test
@@ -129,8 +151,11 @@ class ScheduleSearchTest {
         List.copyOf(
             EnumSet.complementOf(
                 withMonitor || actorCount > 2
-                    ? EnumSet.of(ModelProgram.Opcode.DRAW, ModelProgram.Opcode.RECEIVE)
-                    : EnumSet.of(ModelProgram.Opcode.DRAW)));
+                    ? EnumSet.of(
+                        ModelProgram.Opcode.DRAW,
+                        ModelProgram.Opcode.CALL,
+                        ModelProgram.Opcode.RECEIVE)
+                    : EnumSet.of(ModelProgram.Opcode.DRAW, ModelProgram.Opcode.CALL)));
     Supplier<ModelProgram.Instruction> instructions =
         () ->
             new ModelProgram.Instruction(
