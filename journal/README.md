@@ -110,6 +110,8 @@ Each entry records one design decision or measurement: the problem, the options 
 
 - [Reporting from a closed list of proofs](closed-proofs.md)
 - [Approximate numbers](approximate-numbers.md)
+- [Accepted races have the runs of bugs](accepted-races.md)
+- [Verdicts under irrelevant changes](irrelevant-changes.md)
 - [A repair job that could not be tested](untested-repairs.md)
 - [Stubs that depend on the order](order-dependent-stubs.md)
 - [Deciding a reaction from branches](contention-branches.md)

@@ -8,5 +8,6 @@
 - **Second find.** The tester of fresh flows, a model, got the report again with an answer of "ok", with a subtotal, and with an added flag.
 - **Second fix.** The burden is reversed: a report needs an answer that claims the change. It holds the amount, or it is constant although the store refused the write. Any position that changes with the initial number counts as a true answer.
 - **Second cost.** A clamped debit that names no amount and leaves no record needs a declaration, since it has the runs of a counter that saturates.
-- **Still open.** A counter that saturates by a guarded write, ignores its row count and gives a constant answer has the runs of an oversell. See [bug-tolerated-races](tolerated-races.md).
+- **The last form.** A counter that saturates by a guarded write, ignores its row count and gives a constant answer was still listed as reported. Since the closed proofs it is an anomaly, upwards and downwards, and also as `business`:
+  it ends as in a serial order, and loses nothing from an ample start value. No code was changed for it, and `guardedDecrementThatIgnoresItsRowCountIsAnAnomaly` now guards it.
 - **Test.** `ToleratedRaceTest.saturatingCounterIsDoubtedIfItsAnswerClaimsNoChange` and `saturatingCounterIsDoubtedUnlessItsAnswerClaimsTheChange`.

@@ -406,6 +406,36 @@ class ToleratedRaceTest {
     assertVerdict(laboratory, List.of(), expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 1", "100, 70"})
+  void guardedDecrementThatIgnoresItsRowCountIsAnAnomaly(long startValue, long amount) {
+    ModelScenario.Request request =
+        new ModelScenario.Request(
+            "/hit?player=c7&damage=" + amount,
+            client -> {
+              if (client.getNumber("shield:c7") < amount) {
+                return "{\"error\":\"empty\"}";
+              }
+              client.updateValue(
+                  "shield:c7",
+                  left ->
+                      Long.parseLong(left) < amount ? left : "" + (Long.parseLong(left) - amount),
+                  /* guarded= */ true);
+              return "ok";
+            });
+    ResourceDeclaration business =
+        new ResourceDeclaration(new Glob("shield:*"), ResourceDeclaration.Kind.BUSINESS);
+
+    for (List<ResourceDeclaration> resources :
+        List.of(List.<ResourceDeclaration>of(), List.of(business))) {
+      assertVerdict(
+          new ModelLaboratory(
+              Map.of("shield:c7", Long.toString(startValue)), List.of(request, request), true),
+          resources,
+          Judgments.State.ANOMALY);
+    }
+  }
+
   /** Only its owner's intent makes this limit soft, so its runs are those of an exceeded limit. */
   @Test
   void softLimitThatNoCodeCapsIsAnAnomaly() {
