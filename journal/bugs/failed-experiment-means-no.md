@@ -14,7 +14,9 @@
 | A reader recovers the value. Does another show it? | Prove if unbound, clear if failed | Anomaly |
 | Does an expiring value reach an effect? Does a count decide anything? Does a reader bypass the copy? Does a refusal outlast its key? Is there a difference that no cell shows? | Clear | Not cleared |
 
-- **Left as it was:** A reader that cannot run after any order, as outside the catalog, does not block a proof, or no key with such a reader would be reported. A site whose probed keys are all persistent is trusted
+- **A reader that cannot run after any order,** as outside the catalog, at first blocked no proof, or no key with such a reader would be reported. It is now judged as a job is: it is an untested repair if its example
+  writes the key, or also reads another key that the requests write. One that reads only the key cannot know a better value. No recorded proof is lost.
+- **Left as it was:** A site whose probed keys are all persistent is trusted
   if its process sets no expiry on the pattern: at over ten commands a second, most keys are unprobed.
 - **Test:** `UnknownInputTest`, `TtlEstimatorTest`, `RedisStoreTest`.
 - **Cost:** Seven of the 116 recorded proofs, and three of the long cases, became anomalies: their trials lack an experiment, and a missing one had counted as "no". Recorded again, all ten hold.

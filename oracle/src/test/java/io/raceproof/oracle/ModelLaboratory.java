@@ -136,8 +136,8 @@ final class ModelLaboratory implements Laboratory {
   }
 
   @Override
-  public Set<Branch> findBranches(Subject subject) {
-    return ModelClient.collectBranches(runExperiment(Experiment.of(subject)).orElseThrow());
+  public Set<Branch> findBranches(Experiment experiment) {
+    return ModelClient.collectBranches(runExperiment(experiment).orElseThrow());
   }
 
   @Override

@@ -76,10 +76,9 @@ final class RecordedLaboratory implements Laboratory {
   }
 
   @Override
-  public Set<Branch> findBranches(Subject subject) {
+  public Set<Branch> findBranches(Experiment experiment) {
     return record.results().stream()
-        .filter(
-            result -> result.branches() != null && result.experiment().subject().equals(subject))
+        .filter(result -> result.branches() != null && result.experiment().equals(experiment))
         .flatMap(result -> result.branches().stream())
         .collect(Collectors.toSet());
   }

@@ -6,6 +6,7 @@ import io.raceproof.oracle.Judgments.State;
 import io.raceproof.protocol.config.Declarations;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -34,6 +35,60 @@ class RefusalByBranchTest {
 
     assertThat(Judgments.getState(laboratory.judgeInterleavings(Declarations.NONE)))
         .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "status, number, ANOMALY",
+    "status, document, ANOMALY",
+    "status, element, ANOMALY",
+    "status, call, ANOMALY",
+    "stock, number, PROVEN",
+    "stock, document, PROVEN",
+    "stock, element, PROVEN",
+    "stock, call, PROVEN",
+    "sequence, number, PROVEN"
+  })
+  void provesNoOversellWhoseLoserGetsItsStatusWithoutABranch(
+      String value, String output, State expected) {
+    assertThat(
+            judgeSale(
+                (client, user) -> SaleScenarios.buyWithoutBranch(client, user, value, output)))
+        .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"last unit, PROVEN", "shortage, ANOMALY"})
+  void provesAnOversellWhoseNewBranchAnAmpleStockTakesToo(String test, State expected) {
+    assertThat(judgeSale((client, user) -> SaleScenarios.buyAndReturnStock(client, test)))
+        .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"status, ANOMALY", "sequence, PROVEN"})
+  void provesNoDoubleUseWhoseLoserGetsItsStatusWithoutABranch(String value, State expected) {
+    assertThat(judgeSale((client, user) -> SaleScenarios.claimSeat(client, user, value)))
+        .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, ANOMALY", "false, PROVEN"})
+  void provesNoDroppedWriteWhoseRowCountIsStored(boolean storesRowCount, State expected) {
+    ModelLaboratory laboratory =
+        ModelLaboratory.of(
+            Map.of("balance:a7", "1000"),
+            "/deposit?account=a7&amount=",
+            List.of("50", "80"),
+            (client, amount) -> SaleScenarios.depositAmount(client, amount, storesRowCount));
+
+    assertThat(Judgments.getState(laboratory.judgeInterleavings(Declarations.NONE)))
+        .isEqualTo(expected);
+  }
+
+  private static State judgeSale(BiFunction<ModelClient, String, String> handler) {
+    return Judgments.getState(
+        ModelLaboratory.of(Map.of("stock:s1", "1"), "/buy?sku=s1&user=", USERS, handler)
+            .judgeInterleavings(Declarations.NONE));
   }
 
   @ParameterizedTest
@@ -81,6 +136,59 @@ class RefusalByBranchTest {
           output.equals("no branch")
               ? (int) remaining
               : client.takeBranch(2, remaining < 0) ? -1 : 0;
+      emitCode(client, user, output, code);
+      return "{\"code\":"
+          + (output.equals("result code") || output.equals("no branch") ? code : 0)
+          + "}";
+    }
+
+    static String buyWithoutBranch(ModelClient client, String user, String value, String output) {
+      if (client.getNumber("stock:s1") < 1) {
+        return "sold out";
+      }
+      long remaining = client.increment("stock:s1", -1);
+      long code =
+          switch (value) {
+            case "status" -> Math.min(0, Long.signum(remaining));
+            case "stock" -> remaining;
+            default -> client.increment("orders:s1", 1);
+          };
+      emitCode(client, user, output, code);
+      return "received";
+    }
+
+    static String buyAndReturnStock(ModelClient client, String test) {
+      if (client.takeBranch(1, client.getNumber("stock:s1") < 1)) {
+        return "sold out";
+      }
+      long remaining = client.increment("stock:s1", -1);
+      client.takeBranch(2, test.equals("shortage") ? remaining < 0 : remaining == 0);
+      return "{\"remaining\":" + remaining + "}";
+    }
+
+    static String claimSeat(ModelClient client, String user, String value) {
+      if (client.get("seat:s1") != null) {
+        return "taken";
+      }
+      client.set("seat:s1", user);
+      client.append("claims:s1", user);
+      long code =
+          value.equals("status")
+              ? 100L * client.get("claims:s1").split(",", -1).length
+              : client.increment("orders:s1", 1);
+      emitCode(client, user, "number", code);
+      return "received";
+    }
+
+    static String depositAmount(ModelClient client, String amount, boolean storesRowCount) {
+      long balance = client.getNumber("balance:a7");
+      boolean applied =
+          client.compareAndSet("balance:a7", balance, balance + Long.parseLong(amount));
+      client.set("deposit:d" + amount, Boolean.compare(applied || !storesRowCount, false));
+      return "received";
+    }
+
+    private static void emitCode(ModelClient client, String user, String output, long code) {
       switch (output) {
         case "number" -> client.set("order:" + user, code);
         case "document" ->
@@ -91,9 +199,6 @@ class RefusalByBranchTest {
                 "mailer:80", "/notices", "user=" + user + "&status=" + code, "", "sent");
         default -> {}
       }
-      return "{\"code\":"
-          + (output.equals("result code") || output.equals("no branch") ? code : 0)
-          + "}";
     }
 
     static String estimateDelivery(ModelClient client, String user, String answer) {

@@ -8,6 +8,7 @@ import io.raceproof.protocol.config.Glob;
 import io.raceproof.protocol.config.Invariant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -34,6 +35,33 @@ class UnknownInputTest {
     laboratory.setPage(
         "balance:a7",
         client -> client.callUnrecordedIf(client.getNumber("balance:a7") % 1130 > 1000 && fails));
+
+    assertThat(judge(laboratory)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"compares, ANOMALY", "rewrites, ANOMALY", "shows, PROVEN"})
+  void provesNoLostWriteIfAReaderThatMayRepairItCannotRun(String work, State expected) {
+    ModelLaboratory laboratory =
+        ModelLaboratory.of(
+            Map.of("balance:a7", "1000"),
+            "/deposit?account=a7&amount=",
+            List.of("50", "80"),
+            SaleScenarios::depositAmount);
+    AtomicBoolean inSandbox = new AtomicBoolean();
+    laboratory.setPage(
+        "balance:a7",
+        client -> {
+          client.callUnrecordedIf(inSandbox.get());
+          String balance = client.get("balance:a7");
+          switch (work) {
+            case "compares" -> client.get("ledger:a7");
+            case "rewrites" -> client.set("balance:a7", balance);
+            default -> {}
+          }
+          return balance;
+        });
+    inSandbox.set(true);
 
     assertThat(judge(laboratory)).isEqualTo(expected);
   }
@@ -138,6 +166,12 @@ class UnknownInputTest {
       }
       client.increment(key, -1);
       return "received";
+    }
+
+    static String depositAmount(ModelClient client, String amount) {
+      client.append("ledger:a7", amount);
+      client.set("balance:a7", client.getNumber("balance:a7") + Long.parseLong(amount));
+      return "ok";
     }
 
     static String countView(ModelClient client) {

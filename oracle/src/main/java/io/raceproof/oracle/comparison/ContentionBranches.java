@@ -1,10 +1,9 @@
 package io.raceproof.oracle.comparison;
 
 import io.raceproof.oracle.experiment.Branch;
-import io.raceproof.oracle.outcome.Cell;
-import io.raceproof.oracle.outcome.Observation;
-import io.raceproof.oracle.outcome.OutsideCall;
-import io.raceproof.oracle.outcome.StepAccess;
+import io.raceproof.oracle.experiment.Experiment;
+import io.raceproof.oracle.outcome.Behavior;
+import java.util.HashSet;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -23,68 +22,64 @@ record ContentionBranches(Comparison comparison) {
 
   /** Whether an actor stores or sends something else after such a branch, which may undo a harm. */
   boolean hasReaction() {
-    return comparison.streamActors().anyMatch(actor -> takesBranch(actor) && hasOtherOutput(actor));
+    return comparison
+        .streamActors()
+        .anyMatch(actor -> new OwnOutputs(comparison, actor).hasChanges() && takesBranch(actor));
   }
 
   /** Whether {@code actor} answers otherwise after such a branch. That undoes no effect. */
   boolean changesAnswer(int actor) {
-    return takesBranch(actor)
-        && !comparison
+    return !comparison
             .getSuspect()
             .getBehavior(actor)
             .answer()
-            .equals(comparison.getSoloBehavior(actor).answer());
+            .equals(comparison.getSoloBehavior(actor).answer())
+        && takesBranch(actor);
   }
 
+  /**
+   * A test such as {@code left == 0} has a new outcome once a quantity is negative. That shows no
+   * contention if a request that runs alone on an ample quantity has it too.
+   */
   private boolean takesBranch(int actor) {
-    Set<Outcome> serialOutcomes =
+    Set<Long> traceIds =
         comparison
-            .streamSerialRuns()
+            .getSuspect()
+            .getBehavior(actor)
+            .streamEvents()
+            .map(event -> event.position().traceId())
+            .collect(Collectors.toSet());
+    Set<Outcome> outcomes =
+        streamBranches(comparison.getSuspect().toExperiment())
+            .filter(branch -> traceIds.contains(branch.traceId()))
+            .map(Outcome::of)
+            .collect(Collectors.toCollection(HashSet::new));
+    comparison
+        .streamSerialRuns()
+        .flatMap(run -> streamBranches(run.toExperiment()))
+        .map(Outcome::of)
+        .forEach(outcomes::remove);
+    return !outcomes.isEmpty() && !collectUncontendedOutcomes(actor).containsAll(outcomes);
+  }
+
+  private Set<Outcome> collectUncontendedOutcomes(int actor) {
+    Behavior alone = comparison.getSoloBehavior(actor);
+    return new AmpleQuantity(comparison)
+            .createExperiment(comparison.getSoloRun(actor))
+            .filter(
+                experiment ->
+                    comparison
+                        .getObserver()
+                        .tryRaw(experiment)
+                        .filter(run -> run.getBehavior(actor).actions().equals(alone.actions()))
+                        .isPresent())
+            .stream()
             .flatMap(this::streamBranches)
             .map(Outcome::of)
             .collect(Collectors.toSet());
-    Set<Long> traceIds =
-        streamBranches(comparison.getSuspect())
-            .filter(branch -> !serialOutcomes.contains(Outcome.of(branch)))
-            .map(Branch::traceId)
-            .collect(Collectors.toSet());
-    return comparison
-        .getSuspect()
-        .getBehavior(actor)
-        .streamEvents()
-        .anyMatch(event -> traceIds.contains(event.position().traceId()));
   }
 
-  private Stream<Branch> streamBranches(Observation run) {
-    return comparison.getLaboratory().findBranches(run.getSubject()).stream();
-  }
-
-  private boolean hasOtherOutput(int actor) {
-    Observation suspect = comparison.getSuspect();
-    return Stream.concat(
-            suspect.streamCells().filter(cell -> isStoredBy(cell, actor)),
-            OutsideCall.selectAccepted(suspect.getCalls()).stream()
-                .filter(call -> call.getActor() == actor)
-                .map(suspect::getCell))
-        .anyMatch(
-            cell ->
-                cell.element() == null
-                    ? !comparison.getSoloRun(actor).agreesOn(cell, suspect)
-                    : comparison
-                        .streamActors()
-                        .allMatch(each -> comparison.getSoloRun(each).getValue(cell) == null));
-  }
-
-  /** A value that several actors write may be the race's own result. */
-  private boolean isStoredBy(Cell cell, int actor) {
-    Set<Integer> writers =
-        comparison
-            .getSuspect()
-            .streamWrites(cell)
-            .filter(
-                write -> cell.element() != null || write.getResource().overlaps(cell.resource()))
-            .map(StepAccess::getActor)
-            .collect(Collectors.toSet());
-    return writers.contains(actor) && (cell.element() != null || writers.size() == 1);
+  private Stream<Branch> streamBranches(Experiment experiment) {
+    return comparison.getLaboratory().findBranches(experiment).stream();
   }
 }

@@ -16,9 +16,10 @@ public interface Laboratory {
   Optional<Run> runExperiment(Experiment experiment);
 
   /**
-   * Returns the recorded branches of a serial or suspect run. Libraries' branches are not recorded.
+   * Returns the recorded branches of an experiment without probes that has run. Libraries' branches
+   * are not recorded.
    */
-  Set<Branch> findBranches(Subject subject);
+  Set<Branch> findBranches(Experiment experiment);
 
   List<Reader> findReaders(Resource key);
 

@@ -101,19 +101,7 @@ public record Behavior(List<RunStep> steps, Map<String, String> answer, Set<Acti
    * actor, and the ids that third parties did.
    */
   public boolean hasOtherDecision(Behavior other) {
-    Set<String> storedWords =
-        Tokens.collectWords(
-            streamEvents()
-                .filter(event -> event.kind() == EventKind.COMMAND)
-                .map(event -> event.operation().response().toUtf8()));
-    steps.stream()
-        .filter(
-            step ->
-                step.event().kind() == EventKind.CALL && step.execution() != RunStep.Execution.LIVE)
-        .flatMap(step -> Messages.listResults(step.event()).stream())
-        .flatMap(leaf -> Tokens.streamWords(leaf.value()))
-        .filter(word -> word.length() >= MIN_ID_LENGTH)
-        .forEach(storedWords::add);
+    Set<String> storedWords = collectReturnedWords();
     return listAnswerDifferences(other).stream()
         .anyMatch(
             name -> {
@@ -128,6 +116,26 @@ public record Behavior(List<RunStep> steps, Map<String, String> answer, Set<Acti
                                   && !Tokens.collectWords(other.answer.getOrDefault(name, ""))
                                       .contains(word));
             });
+  }
+
+  /**
+   * Collects the words that the stores returned to this actor, and the ids that third parties did.
+   */
+  public Set<String> collectReturnedWords() {
+    Set<String> storedWords =
+        Tokens.collectWords(
+            streamEvents()
+                .filter(event -> event.kind() == EventKind.COMMAND)
+                .map(event -> event.operation().response().toUtf8()));
+    steps.stream()
+        .filter(
+            step ->
+                step.event().kind() == EventKind.CALL && step.execution() != RunStep.Execution.LIVE)
+        .flatMap(step -> Messages.listResults(step.event()).stream())
+        .flatMap(leaf -> Tokens.streamWords(leaf.value()))
+        .filter(word -> word.length() >= MIN_ID_LENGTH)
+        .forEach(storedWords::add);
+    return storedWords;
   }
 
   /**

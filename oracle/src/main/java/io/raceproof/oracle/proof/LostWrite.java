@@ -3,6 +3,7 @@ package io.raceproof.oracle.proof;
 import io.raceproof.oracle.comparison.Amounts;
 import io.raceproof.oracle.comparison.Comparison;
 import io.raceproof.oracle.comparison.Edge;
+import io.raceproof.oracle.comparison.OwnOutputs;
 import io.raceproof.oracle.comparison.cause.Attribution;
 import io.raceproof.oracle.comparison.cause.Violation;
 import io.raceproof.oracle.comparison.probe.Contrast;
@@ -135,7 +136,7 @@ record LostWrite(Comparison comparison, Violation violation) {
 
   /**
    * Whether the store refuses the conditional write of {@code victim}, which goes on as it does
-   * alone.
+   * alone. One that stores the row count does not.
    */
   private boolean isRefusedByStore(Cell cell, int victim) {
     Behavior actual = comparison.getSuspect().getBehavior(victim);
@@ -147,7 +148,8 @@ record LostWrite(Comparison comparison, Violation violation) {
                 write -> write.getActor() == victim && write.getType() == AccessType.FAILED_CLAIM)
         && !actual.answer().isEmpty()
         && actual.answer().equals(alone.answer())
-        && actual.listOperationKeys().containsAll(alone.listOperationKeys());
+        && actual.listOperationKeys().containsAll(alone.listOperationKeys())
+        && !new OwnOutputs(comparison, victim).hasStoredChanges();
   }
 
   /**

@@ -2,6 +2,7 @@ package io.raceproof.oracle.proof;
 
 import io.raceproof.oracle.comparison.Amounts;
 import io.raceproof.oracle.comparison.Comparison;
+import io.raceproof.oracle.comparison.OwnOutputs;
 import io.raceproof.oracle.comparison.Phrases;
 import io.raceproof.oracle.comparison.Refusal;
 import io.raceproof.oracle.comparison.cause.Attribution;
@@ -63,6 +64,11 @@ record Oversell(Comparison comparison, Violation violation, DoubleWins wins) {
                                 "More is handed out than "
                                     + Phrases.describeCell(cell)
                                     + " held, and the store does not show it.")))
+        .filter(
+            unused ->
+                comparison
+                    .streamActors()
+                    .noneMatch(actor -> new OwnOutputs(comparison, actor).recordsShortage()))
         .filter(unused -> !Proofs.hasLaterReaction(comparison, wins.listCheckedCells()));
   }
 

@@ -64,7 +64,6 @@ public final class SandboxLaboratory implements Laboratory {
   private final Map<Experiment, Optional<Run>> runs = new LinkedHashMap<>();
   private final Map<Resource, List<Reader>> readers = new LinkedHashMap<>();
   private final List<List<Integer>> serialOrders = new ArrayList<>();
-  private final Map<Subject, Set<Branch>> branchesBySubject = new HashMap<>();
 
   /** For each final state, the first subject that has left it. */
   private final Map<StoreState, Subject> subjectsByState = new HashMap<>();
@@ -98,7 +97,6 @@ public final class SandboxLaboratory implements Laboratory {
 
   private void addRun(Subject subject, RunResult result) {
     Run run = result.run();
-    branchesBySubject.put(subject, result.comparedValues().branches());
     runs.put(Experiment.of(subject), Optional.of(run));
     subjectsByState.putIfAbsent(run.finalState(), subject);
     subjects.addOriginal(subject, result);
@@ -116,8 +114,8 @@ public final class SandboxLaboratory implements Laboratory {
   }
 
   @Override
-  public Set<Branch> findBranches(Subject subject) {
-    return branchesBySubject.getOrDefault(subject, Set.of());
+  public Set<Branch> findBranches(Experiment experiment) {
+    return subjects.findBranches(experiment).orElse(Set.of());
   }
 
   @Override
@@ -257,9 +255,7 @@ public final class SandboxLaboratory implements Laboratory {
                           new TrialRecord.Result(
                               run.getKey(),
                               run.getValue().orElse(null),
-                              run.getKey().equals(Experiment.of(run.getKey().subject()))
-                                  ? branchesBySubject.get(run.getKey().subject())
-                                  : null))
+                              subjects.findBranches(run.getKey()).orElse(null)))
                   .toList(),
               patterns.entrySet().stream()
                   .map(

@@ -1,5 +1,6 @@
 package io.raceproof.replay.experiment;
 
+import io.raceproof.oracle.experiment.Branch;
 import io.raceproof.oracle.experiment.Experiment;
 import io.raceproof.oracle.experiment.StateEdit;
 import io.raceproof.oracle.experiment.Subject;
@@ -20,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Runs the subjects of experiments, and restores the states that they have left. Each method
@@ -30,6 +32,7 @@ final class SubjectRunner {
   private final ProbeRunner probes;
   private final List<SuspectRun> suspects = new ArrayList<>();
   private final Map<Experiment, Run> prefixRuns = new HashMap<>();
+  private final Map<Experiment, Set<Branch>> branchesByExperiment = new HashMap<>();
 
   /** Empty once a checkpoint has failed to give its run's final state. */
   private final Map<Experiment, Optional<SavedRun>> savedRuns = new HashMap<>();
@@ -64,11 +67,21 @@ final class SubjectRunner {
             createSchedule(experiment.subject()).withPerturbation(experiment.perturbation()),
             false);
     for (RunResult prefix : result.prefixes()) {
-      prefixRuns.putIfAbsent(
-          experiment.withoutProbes().withSubject(new Subject.Serial(prefix.run().actorOrder())),
-          prefix.run());
+      Experiment part =
+          experiment.withoutProbes().withSubject(new Subject.Serial(prefix.run().actorOrder()));
+      prefixRuns.putIfAbsent(part, prefix.run());
+      branchesByExperiment.putIfAbsent(part, prefix.comparedValues().branches());
     }
+    branchesByExperiment.putIfAbsent(
+        experiment.withoutProbes(), result.comparedValues().branches());
     return result.run();
+  }
+
+  /**
+   * Finds the branches of the first run of {@code experiment}, if it has no probes or final edits.
+   */
+  Optional<Set<Branch>> findBranches(Experiment experiment) {
+    return Optional.ofNullable(branchesByExperiment.get(experiment));
   }
 
   /** Finds the subject's run among the prefixes of earlier ones. The stores do not change. */
@@ -78,6 +91,7 @@ final class SubjectRunner {
 
   /** Lets {@link #restoreState} begin from the {@code original} run of {@code subject}. */
   void addOriginal(Subject subject, RunResult original) {
+    branchesByExperiment.put(Experiment.of(subject), original.comparedValues().branches());
     Checkpoint checkpoint = original.checkpoint();
     if (checkpoint != null) {
       savedRuns.putIfAbsent(

@@ -21,7 +21,24 @@ public record UntestedRepairs(Comparison comparison) {
             () ->
                 new IndirectRepairs(comparison)
                     .findUntestedJob(cell, reader -> isJob(reader) && mayRunInTime(reader)))
-        .or(() -> new Probes(comparison).findFailingReader(List.of(cell), this::mayRunInTime));
+        .or(() -> new Probes(comparison).findFailingReader(List.of(cell), this::mayRunInTime))
+        .or(() -> findUntestedReader(cell));
+  }
+
+  /**
+   * Finds a read-only request that runs on the key of {@code cell} after no order, and whose
+   * example writes that key or reads its source too. One that reads only the key cannot know a
+   * better value.
+   */
+  private Optional<Site> findUntestedReader(Cell cell) {
+    Probes probes = new Probes(comparison);
+    return probes.listReaders(cell).stream()
+        .filter(reader -> !Probes.mayWrite(reader) && !probes.isStubbed(reader, cell))
+        .filter(reader -> mayRepair(reader, cell))
+        .filter(reader -> probes.bindReader(reader, cell).isEmpty())
+        .flatMap(reader -> reader.trace().findRootEntry().stream())
+        .map(Event::site)
+        .findFirst();
   }
 
   /** The period of a job is unknown if its service cannot start. */
@@ -56,11 +73,7 @@ public record UntestedRepairs(Comparison comparison) {
     Resource key = comparison.findConcreteKey(cell);
     return probes.listReaders(cell).stream()
         .filter(reader -> isJob(reader) && mayRunInTime(reader))
-        .filter(
-            reader ->
-                comparesWithSource(reader, key)
-                    || (hasAccess(reader, AccessType::isWrite, key)
-                        && !causesDifference(reader, cell)))
+        .filter(reader -> mayRepair(reader, cell))
         .filter(
             reader ->
                 probes
@@ -70,6 +83,12 @@ public record UntestedRepairs(Comparison comparison) {
         .flatMap(reader -> reader.trace().findRootEntry().stream())
         .map(Event::site)
         .findFirst();
+  }
+
+  private boolean mayRepair(Reader reader, Cell cell) {
+    Resource key = comparison.findConcreteKey(cell);
+    return comparesWithSource(reader, key)
+        || (hasAccess(reader, AccessType::isWrite, key) && !causesDifference(reader, cell));
   }
 
   private boolean causesDifference(Reader job, Cell cell) {
