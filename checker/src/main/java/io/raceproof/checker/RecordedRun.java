@@ -1,6 +1,7 @@
 package io.raceproof.checker;
 
 import io.raceproof.protocol.event.Access;
+import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.ValueSummary;
 import io.raceproof.protocol.finding.Certificate;
@@ -78,7 +79,21 @@ final class RecordedRun {
     return !Production.endsBeforeStart(second, first)
         && (haveConsecutiveValues(first, second)
             || production.showsSurvivor(first, second)
-            || (earlier < later && (hasResultOfOrder(earlier) || hasResultOfOrder(later))));
+            || (earlier < later && (hasResultOfOrder(earlier) || hasResultOfOrder(later)))
+            || hasStatementOfOrder(earlier, later));
+  }
+
+  /**
+   * A transaction's failed claims are accesses of its end, but their results are those of its
+   * statements. Whether {@code later} is such an end, and a statement since {@code earlier} has a
+   * result of that order.
+   */
+  private boolean hasStatementOfOrder(int earlier, int later) {
+    return Steps.hasAccess(getEvent(later), AccessType.FAILED_CLAIM::equals)
+        && IntStream.range(earlier + 1, later)
+            .filter(index -> steps.get(index).actorIndex() == steps.get(later).actorIndex())
+            .filter(index -> Steps.isSql(getEvent(index)) && getEvent(index).accesses().isEmpty())
+            .anyMatch(this::hasResultOfOrder);
   }
 
   /** Whether production certainly sent the step {@code earlier} before the step {@code later}. */

@@ -84,6 +84,19 @@ class WitnessGateTest {
     bundle.assertUnwitnessed(gap);
   }
 
+  /** B commits at step 9. A's update matches no row at 12, and A rolls back during B's commit. */
+  @Test
+  void ordersARollbackByTheResultOfItsStatement() {
+    EditableBundle bundle = new EditableBundle("sql-version-conflict");
+    bundle.assertWitnessed();
+
+    bundle
+        .getRecordedEvent(12)
+        .withObject("/operation")
+        .set("response", bundle.getRecordedEvent(8).at("/operation/response"));
+    bundle.assertUnwitnessed("does not show the actors interleaved");
+  }
+
   /** Adds a read of the value that the step at {@code index} wrote. */
   private static ObjectNode addRecordedRead(EditableBundle bundle, int index, long startMicros) {
     ObjectNode read = bundle.addRecordedCopy(index);
