@@ -25,7 +25,8 @@ public record OwnOutputs(Comparison comparison, int actor) {
   /**
    * Whether an output records that the actor came too late, wherever that is decided. With an ample
    * quantity, such a status is again as alone, unlike a copy of the quantity or a sequence number.
-   * True if that experiment fails. Without a quantity, any new word that no store returned counts.
+   * True if that experiment fails. Without a quantity, any stored new word that no store returned
+   * counts.
    */
   public boolean recordsShortage() {
     List<Cell> changes = listChanges(comparison.getSuspect());
@@ -35,7 +36,7 @@ public record OwnOutputs(Comparison comparison, int actor) {
     Optional<Experiment> experiment =
         new AmpleQuantity(comparison).createExperiment(comparison.getSuspect());
     if (experiment.isEmpty()) {
-      return !changes.stream().allMatch(this::copiesResults);
+      return !changes.stream().filter(Cell::isState).allMatch(this::copiesResults);
     }
     return experiment
         .flatMap(comparison.getObserver()::observeMasked)
