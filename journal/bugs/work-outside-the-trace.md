@@ -8,4 +8,6 @@
 - **Wrong guess:** The first version still refuted the charge by Apache's asynchronous client. It retried the sandbox's status 503 after a real second, and meanwhile held all five connections of its pool, so the serial runs sent nothing. Such a call now gets status 400.
 - **Tests:** `OutsideWorkIT`, and the cases `pending-list`, `queue-of-ids`, `pg-notify`, `jetty-client` and `apache-async-client`, which are `inconclusive`.
 - **Cost:** A correct flow whose consumer ignores a repeated hand-over is `inconclusive` until its key is declared `bookkeeping`.
-- **Left open:** A hand-over through a map, a set, a number or a library's own structure is not seen (`open/frameworks/pending-map`). Counting new keys of a map would doubt every local cache that two instances fill.
+- **Maps and sets** (frameworks-15): Counting every addition would doubt each local cache, and counting new keys would miss an id that a job removes between two additions. A cache is used only by key, while a worker must traverse its map.
+  So the agent counts additions to a map or set whose field some method iterates, copies or passes on. `OutsideWorkIT` has a map, a set and a cache, and the case is `pending-map`.
+- **Left open:** A hand-over through a number or a library's own structure is not seen.

@@ -14,8 +14,12 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
@@ -30,6 +34,9 @@ public final class OutsideWorkScenarios {
 
   private final List<String> pendingIds = Collections.synchronizedList(new ArrayList<>());
 
+  private final Map<UUID, String> idsByAttempt = new ConcurrentHashMap<>();
+  private final Set<String> dueIds = ConcurrentHashMap.newKeySet();
+  private final Map<String, String> cachedStatuses = new ConcurrentHashMap<>();
   private final Queue<StringReader> idleReaders = new ConcurrentLinkedQueue<>();
   private final int port;
 
@@ -72,10 +79,20 @@ public final class OutsideWorkScenarios {
     switch (scenario) {
       case "list", "list-fixed" -> pendingIds.add(row.id);
       case "queue" -> QUEUED_IDS.add(row.id);
+      case "map" -> idsByAttempt.put(UUID.randomUUID(), row.id);
+      case "set" -> dueIds.add(row.id);
+      case "cache" -> cachedStatuses.merge(row.id, "paid", (cached, status) -> status);
       case "socket" -> sendWithoutHook();
       case "pool" -> idleReaders.add(new StringReader(""));
       default -> new Receipt(new ArrayList<>()).lines().add(row.id);
     }
+  }
+
+  /** Lists what a job would charge. */
+  List<String> listPendingIds() {
+    List<String> ids = new ArrayList<>(dueIds);
+    ids.addAll(idsByAttempt.values());
+    return ids;
   }
 
   /** Nothing listens on this port of the test's range, so the request ignores a failure. */

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
 
 /**
- * Applies {@link ComparisonRewriter} and {@link CollectionRewriter} to each application class.
- * Thread-safe.
+ * Applies {@link TraversalScanner}, {@link ComparisonRewriter} and {@link CollectionRewriter} to
+ * each application class. Thread-safe.
  */
 public final class ComparisonTransformer implements ClassFileTransformer {
   @Override
@@ -40,11 +40,12 @@ public final class ComparisonTransformer implements ClassFileTransformer {
         (access, name, descriptor, output) ->
             name.equals("<clinit>")
                 ? new CollectionRewriter(output)
-                : new ComparisonRewriter(
-                    reader.getClassName(),
-                    access,
-                    name,
-                    descriptor,
-                    new CollectionRewriter(output)));
+                : new TraversalScanner(
+                    new ComparisonRewriter(
+                        reader.getClassName(),
+                        access,
+                        name,
+                        descriptor,
+                        new CollectionRewriter(output))));
   }
 }

@@ -1,17 +1,22 @@
 package io.raceproof.agent.comparison;
 
 import io.raceproof.agent.util.WeakIdentityMap;
+import java.util.List;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Notices the elements that requests add to the lists and queues that outlive them. Another thread
- * may work on such an element outside the request's trace. Classes that {@link CollectionRewriter}
- * has rewritten call the {@code record} methods. Thread-safe.
+ * Notices the elements that requests add to the lists, queues, and traversed maps and sets that
+ * outlive them. Another thread may work on such an element outside the request's trace. Classes
+ * that {@link CollectionRewriter} has rewritten call the {@code record} methods. Thread-safe.
  */
 public final class SharedCollections {
   private static final WeakIdentityMap<Object, String> FIELD_NAMES = new WeakIdentityMap<>();
+
+  private static final Set<String> TRAVERSED_FIELD_NAMES = ConcurrentHashMap.newKeySet();
 
   private static volatile BooleanSupplier insideRequest = () -> true;
   private static volatile AppendListener appendListener = (collection, element, fieldName) -> {};
@@ -36,17 +41,31 @@ public final class SharedCollections {
     }
   }
 
-  /** A set holds a repeated element once. */
+  /** Of several fields that hold {@code value}, a traversed one names it. */
   public static void recordStaticField(@Nullable Object value, String fieldName) {
-    if (value != null && !(value instanceof Set)) {
+    String knownName = value == null ? null : FIELD_NAMES.get(value);
+    if (value != null && (knownName == null || !TRAVERSED_FIELD_NAMES.contains(knownName))) {
       FIELD_NAMES.put(value, fieldName);
     }
   }
 
+  /**
+   * A key that a map or set already holds counts too, because another thread may remove it between
+   * the two additions.
+   */
   public static void recordAppend(@Nullable Object collection, @Nullable Object element) {
     String fieldName = collection == null ? null : FIELD_NAMES.get(collection);
-    if (collection != null && fieldName != null) {
+    if (collection != null
+        && fieldName != null
+        && (collection instanceof List
+            || collection instanceof Queue
+            || TRAVERSED_FIELD_NAMES.contains(fieldName))) {
       appendListener.observeAppend(collection, element, fieldName);
     }
+  }
+
+  /** See {@link TraversalScanner}. */
+  static void markTraversed(String fieldName) {
+    TRAVERSED_FIELD_NAMES.add(fieldName);
   }
 }

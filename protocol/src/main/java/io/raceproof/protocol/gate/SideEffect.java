@@ -9,7 +9,8 @@ public record SideEffect(Kind kind, String target) {
   /** Sent by ordinal. */
   public enum Kind {
     /**
-     * An element is added to a list or queue that outlives the request. The target is its field.
+     * An element is added to a collection or map that outlives the request. The target is its
+     * field.
      */
     APPEND,
     /** A file is locked, or created only if absent. The target is its path. */

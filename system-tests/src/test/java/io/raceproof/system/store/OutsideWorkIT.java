@@ -23,8 +23,9 @@ import org.junit.jupiter.api.Test;
  */
 class OutsideWorkIT extends SqlFixFixture {
   private static final List<String> HAND_OFFS =
-      List.of("list", "queue", "notify", "trigger", "socket");
-  private static final List<String> TWINS = List.of("list-fixed", "notify-fixed", "local", "pool");
+      List.of("list", "queue", "map", "set", "notify", "trigger", "socket");
+  private static final List<String> TWINS =
+      List.of("list-fixed", "notify-fixed", "local", "pool", "cache");
   private static final String ROUTINES =
       """
     CREATE TABLE leases (id BIGINT PRIMARY KEY, expires TIMESTAMPTZ NOT NULL);
@@ -68,7 +69,7 @@ class OutsideWorkIT extends SqlFixFixture {
       assertThat(listDoubtedKeys())
           .containsAll(
               HAND_OFFS.stream().map(scenario -> "t_" + scenario + ":id=" + ENTITY_ID).toList())
-          .noneMatch(key -> key.matches(".*(fixed|local|pool).*"));
+          .noneMatch(key -> key.matches(".*(fixed|local|pool|cache).*"));
       String id = listReproduced().get(0).required("id").asText();
       assertThat(getExitStatus("export", id, "--output=" + bundle, getApiOption())).isZero();
       stopCluster();
