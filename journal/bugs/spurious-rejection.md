@@ -6,4 +6,12 @@
 - **Options:** The code's path cannot tell this from optimistic locking, whose loser also takes a branch that no serial run takes. Only the status can. Many services answer a busy lock with 400, 422, 500 or 200.
 - **Fix:** Statuses 401, 403, 404 and 410 make a statement about the client or the resource. If every serial order accepts the request, that is an anomaly.
 - **Test:** `ShownHarmTest.omitsARefusedRequestOnlyIfItsStatusIsAnAbort`.
-- **Cost:** None in the recorded corpus. The same logout with status 400 or a redirect is still cleared.
+- **Cost:** None in the recorded corpus.
+
+## Other statuses
+
+- **Fix:** Any other error clears only with evidence of an abort: a status that asks for a retry, or a failed attempt to take a lock or to replace a value that the request had read. Otherwise the race is `inconclusive`.
+- **Options:** By status alone, the recorded corpus lost 1 of 398 cleared correct flows, `versionedproduct`. But every fix by JPA's `@Version` without an exception handler answers 500, and would never be `fixed`.
+  Repeating the failed request shows nothing, because the second refresh succeeds once the first has ended.
+- **Test:** `ShownHarmTest.takesAServerErrorForAnAbortOnlyAfterAFailedGuard`, and the statuses 400 and 500 of the test above.
+- **Cost:** A lock in a script or in memory whose loser gets 400 or 500 is undecided. A redirect to a login page counts as a success, and is still cleared.

@@ -93,7 +93,14 @@ class ShownHarmTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"401, ANOMALY", "404, ANOMALY", "409, CLEARED", "503, CLEARED"})
+  @CsvSource({
+    "401, ANOMALY",
+    "404, ANOMALY",
+    "400, INCONCLUSIVE",
+    "500, INCONCLUSIVE",
+    "409, CLEARED",
+    "503, CLEARED"
+  })
   void omitsARefusedRequestOnlyIfItsStatusIsAnAbort(int status, State expected) {
     ModelLaboratory laboratory =
         ModelLaboratory.of(
@@ -101,6 +108,21 @@ class ShownHarmTest {
             "/page/profile?account=a7&tab=",
             List.of("1", "1"),
             (client, tab) -> ShopScenarios.refreshLogin(client, status));
+
+    assertThat(Judgments.getState(laboratory.judgeInterleavings(Declarations.NONE)))
+        .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"version, CLEARED", "lock, CLEARED", "creation, INCONCLUSIVE"})
+  void takesAServerErrorForAnAbortOnlyAfterAFailedGuard(String guard, State expected) {
+    ModelLaboratory laboratory =
+        ModelLaboratory.of(
+            Map.of("version:a7", "1"),
+            "/save?account=a7&tab=",
+            List.of("1", "1"),
+            (client, tab) ->
+                ShopScenarios.passGuard(client, guard) ? "saved" : client.refuseRequest(500));
 
     assertThat(Judgments.getState(laboratory.judgeInterleavings(Declarations.NONE)))
         .isEqualTo(expected);
@@ -173,6 +195,17 @@ class ShownHarmTest {
       }
       client.set("earnings:a7", 0);
       return "ok";
+    }
+
+    static boolean passGuard(ModelClient client, String guard) {
+      String key = guard + ":a7";
+      if (guard.equals("lock")) {
+        return client.compareAndSet(key, null, "held") && client.getAndDelete(key) != null;
+      }
+      String value = client.get(key);
+      return guard.equals("version")
+          ? client.compareAndSet(key, value, value + "1")
+          : value != null || client.compareAndSet(key, null, "created");
     }
 
     static String refreshLogin(ModelClient client, int status) {

@@ -67,7 +67,8 @@ public record HiddenDifferences(Comparison raw, Judge judge) {
                     .or(new OverwrittenChanges(raw)::findViolation)
                     .or(new SpuriousRejections(raw)::findViolation)
                     .map(judge::judgeViolation))
-        .or(new ReversedReplacements(raw)::findDoubt);
+        .or(new ReversedReplacements(raw)::findDoubt)
+        .or(new SpuriousRejections(raw)::findDoubt);
   }
 
   /** A third party may have accepted a call that it did not answer with a success. */

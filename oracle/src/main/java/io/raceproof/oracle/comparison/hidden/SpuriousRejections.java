@@ -1,14 +1,20 @@
 package io.raceproof.oracle.comparison.hidden;
 
+import io.raceproof.oracle.Judgment;
 import io.raceproof.oracle.comparison.Comparison;
 import io.raceproof.oracle.comparison.cause.Violation;
 import io.raceproof.oracle.outcome.Leaf;
 import io.raceproof.oracle.outcome.Messages;
 import io.raceproof.oracle.outcome.Observation;
+import io.raceproof.oracle.outcome.StepAccess;
+import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.event.ValueSummary;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Finds a request that is rejected only if it overlaps another, by a status that is no abort. A
@@ -31,21 +37,16 @@ record SpuriousRejections(Comparison raw) {
 
   private static final Pattern SUCCESS = Pattern.compile("HTTP [23]\\d\\d|grpc-status 0");
 
+  /** These tell a client that it has lost a conflict, or may send its request again. */
+  private static final Pattern ABORT =
+      Pattern.compile("HTTP (408|409|412|423|425|429|503)|grpc-status (8|10|14)");
+
+  private record Rejection(int actor, String status) {}
+
   Optional<Violation> findViolation() {
-    return raw.streamActors()
-        .flatMap(
-            actor ->
-                findStatus(raw.getSuspect(), actor)
-                    .filter(FINAL_STATUSES::contains)
-                    .filter(
-                        status ->
-                            raw.streamFullRuns()
-                                .allMatch(
-                                    serial ->
-                                        findStatus(serial, actor)
-                                            .filter(SUCCESS.asMatchPredicate())
-                                            .isPresent()))
-                    .stream())
+    return streamRejections()
+        .map(Rejection::status)
+        .filter(FINAL_STATUSES::contains)
         .findFirst()
         .map(
             status ->
@@ -56,6 +57,69 @@ record SpuriousRejections(Comparison raw) {
                     "a client gets "
                         + status
                         + " for a request that succeeds in every serial order"));
+  }
+
+  /** Finds a rejection that neither its status nor a failed guard shows to be an abort. */
+  Optional<Judgment> findDoubt() {
+    return streamRejections()
+        .filter(
+            rejection ->
+                !ABORT.matcher(rejection.status).matches() && !hasFailedGuard(rejection.actor))
+        .findFirst()
+        .map(
+            rejection ->
+                new Judgment.Undecided(
+                    "A client gets "
+                        + rejection.status
+                        + " for a request that succeeds in every serial order, and no lock or version check explains that",
+                    "let the request succeed, or answer a lost conflict with status 409"));
+  }
+
+  /** Whether {@code actor} fails to replace a value that it has read, or to take a lock. */
+  private boolean hasFailedGuard(int actor) {
+    List<StepAccess> accesses = raw.getSuspect().streamAccesses(actor).toList();
+    return accesses.stream()
+        .filter(claim -> claim.getType() == AccessType.FAILED_CLAIM)
+        .anyMatch(
+            claim ->
+                accesses.stream().anyMatch(read -> readsValueBefore(read, claim))
+                    || isLock(claim.getKey(), actor));
+  }
+
+  /** A lock's holder writes it to take it, and again to release it. */
+  private boolean isLock(Resource key, int actor) {
+    return raw.getSoloRun(actor)
+            .streamAccesses(actor)
+            .filter(write -> write.isWrite() && write.getKey().equals(key))
+            .map(StepAccess::index)
+            .distinct()
+            .count()
+        > 1;
+  }
+
+  private static boolean readsValueBefore(StepAccess read, StepAccess claim) {
+    return read.getType() == AccessType.READ
+        && read.index() < claim.index()
+        && read.getKey().equals(claim.getKey())
+        && read.access().before().kind() != ValueSummary.Kind.ABSENT;
+  }
+
+  private Stream<Rejection> streamRejections() {
+    return raw.streamActors()
+        .filter(
+            actor ->
+                raw.streamFullRuns()
+                    .allMatch(
+                        serial ->
+                            findStatus(serial, actor)
+                                .filter(SUCCESS.asMatchPredicate())
+                                .isPresent()))
+        .flatMap(
+            actor ->
+                findStatus(raw.getSuspect(), actor)
+                    .filter(SUCCESS.asMatchPredicate().negate())
+                    .map(status -> new Rejection(actor, status))
+                    .stream());
   }
 
   /** The status of gRPC follows that of its HTTP response. */
