@@ -24,7 +24,7 @@ public enum Acceptance {
   static Acceptance classifyBehavior(Behavior actual, Behavior alone) {
     boolean omits = actual.omitsActionOf(alone) || actual.hasOtherScriptResult(alone);
     boolean adds = alone.omitsActionOf(actual);
-    if ((omits || adds) && (actual.hasOtherDecision(alone) || actual.isJob())) {
+    if ((omits || adds) && (actual.hasOtherDecision(alone) || actual.awaitsNextRun())) {
       // If the solo run is the refusal, a reference without this actor would hide its work.
       return hasStatus(alone, status -> status >= 400) && hasStatus(actual, status -> status < 400)
           ? UNCLEAR

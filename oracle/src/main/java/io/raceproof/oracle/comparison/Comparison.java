@@ -365,6 +365,12 @@ public final class Comparison {
   private Acceptance classifyActor(int actor) {
     Behavior actual = suspect.getBehavior(actor);
     Behavior alone = getSoloBehavior(actor);
+    // A request that needs the work of its cause fails alone too.
+    if (hasErrorStatus(suspect, actor)
+        && streamFullRuns().noneMatch(run -> hasErrorStatus(run, actor))
+        && Acceptance.hasStatus(alone, status -> status >= 400)) {
+      return Acceptance.REFUSED;
+    }
     boolean answeredAsAccepted =
         !actual.answer().isEmpty()
             && actual.actions().equals(alone.actions())

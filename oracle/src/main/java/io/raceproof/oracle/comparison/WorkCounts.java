@@ -2,6 +2,7 @@ package io.raceproof.oracle.comparison;
 
 import io.raceproof.oracle.comparison.probe.Decisions;
 import io.raceproof.oracle.outcome.Cell;
+import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.oracle.outcome.StepAccess;
 import io.raceproof.oracle.outcome.Ternary;
 import io.raceproof.oracle.outcome.Tokens;
@@ -37,16 +38,17 @@ public record WorkCounts(Comparison comparison) {
                 || Refusal.listEscaped(comparison).stream()
                     .noneMatch(refusal -> refusal.isAnswered() && refusal.prevents(cell)));
     boolean undisturbedPath =
-        comparison
-            .streamActors()
-            .anyMatch(
-                actor ->
-                    comparison.getSoloRun(actor).listDifferences(comparison.getSeed()).stream()
-                        .anyMatch(
-                            other ->
-                                cell.element() == null
-                                    ? other.equals(cell)
-                                    : other.getKey().equals(cell.getKey())));
+        isWorkOfRepeatedJob(cell, accesses)
+            || comparison
+                .streamActors()
+                .anyMatch(
+                    actor ->
+                        comparison.getSoloRun(actor).listDifferences(comparison.getSeed()).stream()
+                            .anyMatch(
+                                other ->
+                                    cell.element() == null
+                                        ? other.equals(cell)
+                                        : other.getKey().equals(cell.getKey())));
     boolean allAccepted =
         comparison
             .streamActors()
@@ -77,6 +79,15 @@ public record WorkCounts(Comparison comparison) {
                     () ->
                         new Decisions(comparison).findDependentDecision(List.of(cell)).isPresent())
             == Ternary.NO;
+  }
+
+  /** A job finds no work when it runs alone, so its work is what all serial orders agree on. */
+  private boolean isWorkOfRepeatedJob(Cell cell, List<StepAccess> accesses) {
+    Observation serial = comparison.listFullRuns().get(0);
+    return accesses.stream()
+            .map(access -> comparison.getSuspect().getBehavior(access.getActor()))
+            .allMatch(writer -> writer.isJob() && !writer.awaitsNextRun())
+        && comparison.streamFullRuns().allMatch(run -> run.agreesOn(cell, serial));
   }
 
   /**

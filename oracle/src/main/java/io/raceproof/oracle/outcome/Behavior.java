@@ -57,6 +57,18 @@ public record Behavior(List<RunStep> steps, Map<String, String> answer, Set<Acti
     return findRoot().filter(root -> root.operation().protocol() == Protocol.JOB).isPresent();
   }
 
+  /** Whether it is a job that has run once, so that its next run may do the work that it left. */
+  public boolean awaitsNextRun() {
+    return isJob()
+        && streamEvents()
+                .filter(
+                    event ->
+                        event.kind() == EventKind.ENTRY
+                            && event.operation().protocol() == Protocol.JOB)
+                .count()
+            == 1;
+  }
+
   /** Lists the actions of {@code other} that this behavior lacks. */
   public List<Action> listOmittedActions(Behavior other) {
     return other.actions.stream().filter(action -> !actions.contains(action)).toList();

@@ -13,6 +13,7 @@ import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.event.MessageLink;
 import io.raceproof.protocol.event.Position;
 import io.raceproof.protocol.event.Protocol;
+import io.raceproof.protocol.event.ValueSummary;
 import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.stores.api.StoreDrivers;
 import java.util.Comparator;
@@ -44,6 +45,19 @@ public final class Events {
 
   public static boolean isWrite(Event event) {
     return event.accesses().stream().anyMatch(access -> access.type().isWrite());
+  }
+
+  static boolean isInsert(Event event) {
+    return event.operation().protocol().isDatabase()
+        && event.accesses().stream().anyMatch(access -> access.type() == AccessType.APPEND);
+  }
+
+  /** Whether {@code command} only reads, and finds its keys absent. */
+  static boolean findsNothing(Event command) {
+    return command.accesses().stream()
+        .allMatch(
+            access ->
+                !access.type().isWrite() && access.before().kind() == ValueSummary.Kind.ABSENT);
   }
 
   public static boolean shareMessage(Event first, Event second) {
@@ -102,16 +116,17 @@ public final class Events {
 
   /** Returns the results of the increments among {@code events}, and their generated keys. */
   public static Set<String> findAllocatedIds(Stream<Event> events) {
-    return events
-        .flatMap(
-            event ->
-                Stream.concat(
-                    event.accesses().stream()
-                        .filter(Access::isUnitIncrement)
-                        .map(access -> Long.toString(access.after().number())),
-                    StoreDrivers.findStoreDriver(event.operation().protocol()).stream()
-                        .flatMap(driver -> driver.listAllocatedIds(event).stream())))
-        .collect(Collectors.toSet());
+    return events.flatMap(event -> listAllocatedIds(event).stream()).collect(Collectors.toSet());
+  }
+
+  static List<String> listAllocatedIds(Event event) {
+    return Stream.concat(
+            event.accesses().stream()
+                .filter(Access::isUnitIncrement)
+                .map(access -> Long.toString(access.after().number())),
+            StoreDrivers.findStoreDriver(event.operation().protocol()).stream()
+                .flatMap(driver -> driver.listAllocatedIds(event).stream()))
+        .toList();
   }
 
   /** Returns a call's method, target and generalized path. */

@@ -1,7 +1,6 @@
 package io.raceproof.replay.plan;
 
 import io.raceproof.protocol.event.Event;
-import io.raceproof.protocol.finding.SandboxException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -48,6 +47,9 @@ public record FollowUp(
    * predecessor, or nothing if its response lacks an id.
    */
   public Optional<Event> bindIds(Event answered) {
+    if (isRepetition()) {
+      return Optional.of(entry);
+    }
     if (!Events.isHttpExchange(answered)) {
       return Optional.empty();
     }
@@ -58,16 +60,7 @@ public record FollowUp(
       if (id == null) {
         return Optional.empty();
       }
-      bound =
-          HttpFields.replaceField(bound, names.getKey(), id)
-              .orElseThrow(
-                  () ->
-                      new SandboxException(
-                          "The sandbox generates another id than production did, and cannot put it into "
-                              + names.getKey()
-                              + " of "
-                              + entry.site().endpoint(),
-                          ""));
+      bound = HttpFields.replaceId(bound, names.getKey(), id);
     }
     return Optional.of(bound);
   }

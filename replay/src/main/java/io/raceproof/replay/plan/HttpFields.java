@@ -6,6 +6,7 @@ import io.raceproof.payload.HttpBodies;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Operation;
+import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.http.HttpBody;
 import io.raceproof.protocol.http.HttpHeader;
 import io.raceproof.protocol.http.RecordedRequest;
@@ -78,6 +79,19 @@ public final class HttpFields {
                         operation.completion())))
         .filter(replaced -> parseRequest(replaced).equals(expected))
         .findFirst();
+  }
+
+  /** As {@link #replaceField}, and throws {@link SandboxException} if that fails. */
+  static Event replaceId(Event entry, String name, String id) {
+    return replaceField(entry, name, id)
+        .orElseThrow(
+            () ->
+                new SandboxException(
+                    "The sandbox generates another id than production did, and cannot put it into "
+                        + name
+                        + " of "
+                        + entry.site().endpoint(),
+                    ""));
   }
 
   private static Map<String, String> parseFields(String uri, Bytes body) {

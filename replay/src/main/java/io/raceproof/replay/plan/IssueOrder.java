@@ -1,11 +1,12 @@
 package io.raceproof.replay.plan;
 
+import io.raceproof.analysis.trace.TraceOrder;
 import io.raceproof.protocol.clock.StepPath;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventId;
 import io.raceproof.protocol.event.EventKind;
-import io.raceproof.protocol.event.ValueSummary;
+import io.raceproof.protocol.event.Trace;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -18,15 +19,19 @@ import java.util.stream.Stream;
  * retries and two synchronous requests have none.
  */
 record IssueOrder(Recording recording) {
+  /** An order of two branches that their code may rely on. */
+  private record BranchOrder(List<Integer> actors, boolean established) {}
+
   /** {@code first} and {@code second} are the conflicting events. */
   List<Integer> listActors(ActorSet actors, Event first, Event second) {
     if (actors.size() != 2) {
       return List.of();
     }
     if (actors instanceof ActorSet.Branches branches) {
-      boolean firstInBranch = first.getPath().isInside(branches.branch());
-      return orderBranches(
-          branches.branch(), firstInBranch ? first : second, firstInBranch ? second : first);
+      return orderBranches(branches.branch(), first, second)
+          .filter(BranchOrder::established)
+          .map(BranchOrder::actors)
+          .orElse(List.of());
     }
     return canHaveIssueOrder(actors, first, second)
             && isIssuedBefore(actors.roots().get(0), actors.roots().get(1))
@@ -35,10 +40,16 @@ record IssueOrder(Recording recording) {
   }
 
   /**
-   * Returns the issue orders that clock uncertainty or a chain of messages allows, if the recording
-   * establishes none.
+   * Returns the issue orders that clock uncertainty, a chain of messages or a fork allows, if the
+   * recording establishes none.
    */
   List<List<Integer>> listUncertainOrders(ActorSet actors, Event first, Event second) {
+    if (actors instanceof ActorSet.Branches branches) {
+      return orderBranches(branches.branch(), first, second).stream()
+          .filter(order -> !order.established)
+          .map(BranchOrder::actors)
+          .toList();
+    }
     if (!canHaveIssueOrder(actors, first, second) || !listActors(actors, first, second).isEmpty()) {
       return List.of();
     }
@@ -103,14 +114,21 @@ record IssueOrder(Recording recording) {
   }
 
   /**
-   * Two tasks that a handler starts and does not wait for are like two messages. A task that looked
-   * for what its parent went on to create is like a message that was published too early. Both
-   * count only where production reversed them, because a deliberate delay may be what orders them.
+   * Two tasks that a handler starts and does not wait for are like two messages. A task that looks
+   * for what its parent goes on to write is like a message that is published too early. A read that
+   * follows the start of a write may expect its result. Such an order is established only where
+   * production reversed it, because a deliberate delay may be what enforces it.
    */
-  private List<Integer> orderBranches(StepPath branch, Event inside, Event outside) {
+  private Optional<BranchOrder> orderBranches(StepPath branch, Event first, Event second) {
+    Event inside = first.getPath().isInside(branch) ? first : second;
+    Event outside = inside.equals(first) ? second : first;
     Optional<Event> call = findCall(inside, branch.depth());
     if (call.filter(each -> each.operation().completion() != Completion.REPLIED).isPresent()) {
-      return List.of();
+      return Optional.empty();
+    }
+    if (Events.isWrite(inside) && !Events.isWrite(outside)) {
+      return Optional.of(
+          new BranchOrder(List.of(0, 1), !isJoined(inside, branch) && endsBefore(outside, inside)));
     }
     boolean siblings =
         outside.getPath().depth() > branch.depth()
@@ -120,7 +138,9 @@ record IssueOrder(Recording recording) {
                         call.map(Events::describeRoute)
                             .equals(Optional.of(Events.describeRoute(other))));
     if (!siblings) {
-      return findsNothing(inside) ? List.of(1, 0) : List.of();
+      return Events.isWrite(inside)
+          ? Optional.empty()
+          : Optional.of(new BranchOrder(List.of(1, 0), Events.findsNothing(inside)));
     }
     boolean outlivesResponse =
         recording
@@ -130,15 +150,19 @@ record IssueOrder(Recording recording) {
                     entry.getPath().depth() == branch.depth()
                         && !entry.operation().response().isEmpty())
             .anyMatch(entry -> endsBefore(entry, inside));
-    boolean related = inside.site().equals(outside.site()) || findsNothing(outside);
-    return (outlivesResponse && related && endsBefore(outside, inside)) ? List.of(0, 1) : List.of();
+    return outlivesResponse && inside.site().equals(outside.site())
+        ? Optional.of(new BranchOrder(List.of(0, 1), endsBefore(outside, inside)))
+        : Optional.empty();
   }
 
-  private static boolean findsNothing(Event command) {
-    return command.accesses().stream()
-        .allMatch(
-            access ->
-                !access.type().isWrite() && access.before().kind() == ValueSummary.Kind.ABSENT);
+  /** Whether a step outside {@code branch} waits for {@code inside} before its response. */
+  private boolean isJoined(Event inside, StepPath branch) {
+    Trace trace = recording.getTrace(inside.position().traceId());
+    TraceOrder order = new TraceOrder(trace);
+    return !inside.task().detached()
+        && trace.events().stream()
+            .filter(later -> !later.task().detached() && !later.getPath().isInside(branch))
+            .anyMatch(later -> order.precedes(inside.position().label(), later.position().label()));
   }
 
   private static boolean endsBefore(Event first, Event second) {

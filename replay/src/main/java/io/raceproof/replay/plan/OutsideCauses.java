@@ -1,5 +1,6 @@
 package io.raceproof.replay.plan;
 
+import io.raceproof.oracle.outcome.Messages;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.config.Dependency;
 import io.raceproof.protocol.event.Event;
@@ -11,6 +12,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -32,7 +34,7 @@ public record OutsideCauses(ReplayPlan plan) {
   private static final Pattern RANDOM_ID =
       Pattern.compile("(?!\\d{4}-\\d\\d-\\d\\dT)(?=(?:.*?\\d[A-Za-z]){2})(?=.*[A-Za-z]\\d).{12,}");
 
-  private static final Pattern ID_FIELD = Pattern.compile(".*(?:[._](?i:id)|[a-z]Id)");
+  static final Pattern ID_FIELD = Pattern.compile(".*(?:[._](?i:id)|[a-z]Id)");
   private static final Pattern ID_VALUE = Pattern.compile("(?=.*\\d)[\\w-]{4,}");
 
   /** The request or the reply of an event. */
@@ -60,16 +62,104 @@ public record OutsideCauses(ReplayPlan plan) {
     }
     Event root = plan.actors().roots().get(actor);
     List<Event> causeEvents = plan.eventsByActor().get(cause);
-    return findFirstExchanges(root).entrySet().stream()
+    return carriesAllocatedId(actor, cause)
+        || findFirstExchanges(root).entrySet().stream()
+            .anyMatch(
+                first ->
+                    causeEvents.contains(first.getValue().event)
+                        && issuesId(first.getValue(), first.getKey())
+                        && !Events.isCertainlyBefore(
+                            root.position().startMicros(),
+                            root,
+                            first.getValue().event.position().startMicros(),
+                            first.getValue().event));
+  }
+
+  /**
+   * Whether the request of {@code actor} names the contested key by an id that a store allocated to
+   * {@code cause}, which had then sent it to a third party.
+   */
+  private boolean carriesAllocatedId(int actor, int cause) {
+    return CarriedId.find(plan, actor)
+        .filter(carried -> carried.owner() == cause && !hasWord(carried.allocation(), carried.id()))
+        .filter(carried -> ID_VALUE.matcher(carried.id()).matches())
+        .filter(carried -> streamEchoedWords(actor, cause).anyMatch(carried.id()::equals))
+        .isPresent();
+  }
+
+  /**
+   * Returns the pair's order if one request may be a third party's answer to the other's call,
+   * although no id shows that. It repeats an id of that call, and either the caller's own request
+   * lacks that id, or it names the record that the caller has yet to create.
+   */
+  Optional<List<Integer>> findCallbackOrder() {
+    if (!(plan.actors() instanceof ActorSet.Traces) || !plan.issueOrder().isEmpty()) {
+      return Optional.empty();
+    }
+    return Stream.of(List.of(0, 1), List.of(1, 0))
+        .filter(order -> allowsOrder(List.of(order.get(1), order.get(0))))
+        .filter(order -> mayBeCallback(order.get(1), order.get(0)))
+        .findFirst();
+  }
+
+  private boolean mayBeCallback(int actor, int cause) {
+    Event root = plan.actors().roots().get(actor);
+    Event causeRoot = plan.actors().roots().get(cause);
+    if (root.site().equals(causeRoot.site()) || Messages.hasSafeMethod(root)) {
+      return false;
+    }
+    Set<String> keyWords = collectKeyWords(plan);
+    boolean missesRecord =
+        streamContestedEvents(actor).anyMatch(Events::findsNothing)
+            || (streamContestedEvents(cause).anyMatch(Events::isInsert)
+                && streamContestedEvents(actor)
+                    .allMatch(event -> Events.isWrite(event) && !Events.isInsert(event)));
+    return streamEchoedWords(actor, cause)
         .anyMatch(
-            first ->
-                causeEvents.contains(first.getValue().event)
-                    && issuesId(first.getValue(), first.getKey())
+            word ->
+                (missesRecord && keyWords.contains(word))
+                    || (ID_VALUE.matcher(word).matches() && !hasWord(causeRoot, word)));
+  }
+
+  /**
+   * Streams the words with a digit that the request of {@code actor} shares with a call to a third
+   * party, which {@code cause} may have sent before it.
+   */
+  private Stream<String> streamEchoedWords(int actor, int cause) {
+    Event root = plan.actors().roots().get(actor);
+    return plan.eventsByActor().get(cause).stream()
+        .filter(
+            call ->
+                call.kind() == EventKind.CALL
+                    && plan.recording().findCalleeEntry(call).isEmpty()
+                    && !Events.isReadingCall(call, plan.declarations())
                     && !Events.isCertainlyBefore(
-                        root.position().startMicros(),
-                        root,
-                        first.getValue().event.position().startMicros(),
-                        first.getValue().event));
+                        root.position().startMicros(), root, call.position().startMicros(), call))
+        .flatMap(
+            call ->
+                Stream.of(
+                    new Exchange(call, /* reply= */ false), new Exchange(call, /* reply= */ true)))
+        .flatMap(OutsideCauses::streamWords)
+        .filter(word -> word.chars().anyMatch(Character::isDigit) && hasWord(root, word));
+  }
+
+  private Stream<Event> streamContestedEvents(int actor) {
+    return plan.eventsByActor().get(actor).stream()
+        .filter(
+            event ->
+                event.accesses().stream()
+                    .anyMatch(access -> access.resource().overlaps(plan.contested())));
+  }
+
+  static Set<String> collectKeyWords(ReplayPlan plan) {
+    return WORD.matcher(plan.contested().key())
+        .results()
+        .map(MatchResult::group)
+        .collect(Collectors.toSet());
+  }
+
+  static boolean hasWord(Event event, String word) {
+    return streamWords(new Exchange(event, /* reply= */ false)).anyMatch(word::equals);
   }
 
   /** Returns, for each id in the request of {@code root}, where another trace first has it. */

@@ -96,13 +96,16 @@ public final class OutsideOrder {
 
   /**
    * Whether two actors can only run one after the other, in an order that does not reverse their
-   * issue order.
+   * issue order and runs neither before its cause.
    */
   public boolean rulesOutHarm() {
     List<Integer> issueOrder = plan.issueOrder();
-    return issueOrder.isEmpty()
-        ? (ordersAllConflicts(0, 1) || ordersAllConflicts(1, 0))
-        : ordersAllConflicts(issueOrder.get(0), issueOrder.get(1));
+    return Stream.of(List.of(0, 1), List.of(1, 0))
+        .filter(order -> issueOrder.isEmpty() || order.equals(issueOrder))
+        .anyMatch(
+            order ->
+                ordersAllConflicts(order.get(0), order.get(1))
+                    && new OutsideCauses(plan).allowsOrder(order));
   }
 
   /**

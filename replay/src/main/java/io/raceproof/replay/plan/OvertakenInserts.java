@@ -5,7 +5,6 @@ import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Resource;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -13,14 +12,17 @@ import java.util.stream.Stream;
  * the later row. If that request advances a cursor, the harm shows only when it runs again.
  */
 record OvertakenInserts(Recording recording, Resource contested) {
-  /** Returns both inserting requests and the reader, which runs once more after all three. */
-  Optional<ActorSet> findActors(Event read, Event commit) {
+  /**
+   * Lists, for each insert that may have overtaken {@code commit}, both inserting requests and the
+   * reader, which runs once more after all three.
+   */
+  List<ActorSet> listActors(Event read, Event commit) {
     List<Event> readerEvents = recording.getTrace(read.position().traceId()).events();
     if (!hasAccess(read, AccessType.READ)
         || !isInsert(commit)
         || readerEvents.stream().noneMatch(Events::isWrite)
         || readerEvents.stream().anyMatch(this::isInsert)) {
-      return Optional.empty();
+      return List.of();
     }
     Event reader = recording.findRoot(read).orElseThrow();
     Event writer = recording.findRoot(commit).orElseThrow();
@@ -34,8 +36,8 @@ record OvertakenInserts(Recording recording, Resource contested) {
                     && other.position().startMicros() < read.position().endMicros())
         .flatMap(other -> recording.findRoot(other).stream())
         .filter(third -> !third.equals(writer))
-        .findFirst()
-        .map(
+        .distinct()
+        .<ActorSet>map(
             third ->
                 new ActorSet.Traces(
                     Stream.of(writer, third, reader).sorted(Events.BY_START).toList(),
@@ -45,11 +47,12 @@ record OvertakenInserts(Recording recording, Resource contested) {
                                 reader, ~reader.position().traceId(), reader.getPath()),
                             reader,
                             read,
-                            Map.of()))));
+                            Map.of()))))
+        .toList();
   }
 
   private boolean isInsert(Event event) {
-    return event.operation().protocol().isDatabase() && hasAccess(event, AccessType.APPEND);
+    return Events.isInsert(event) && hasAccess(event, AccessType.APPEND);
   }
 
   private boolean hasAccess(Event event, AccessType type) {

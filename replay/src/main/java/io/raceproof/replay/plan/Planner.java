@@ -55,14 +55,16 @@ public final class Planner {
 
   /** Plans the pair with each issue order that the recording allows but does not establish. */
   public List<ReplayPlan> planUncertainIssueOrders() {
-    if (first.position().traceId() == second.position().traceId()) {
-      return List.of();
-    }
-    ActorSet actors = new ActorSet.Traces(listRoots());
-    return new IssueOrder(recording)
-        .listUncertainOrders(actors, first, second).stream()
-            .map(order -> createPlan(actors).withIssueOrder(order))
-            .toList();
+    return planPair().stream()
+        .flatMap(
+            pair ->
+                Stream.concat(
+                        new IssueOrder(recording)
+                            .listUncertainOrders(pair.actors(), first, second).stream(),
+                        new OutsideCauses(pair).findCallbackOrder().stream())
+                    .distinct()
+                    .map(order -> createPlan(pair.actors()).withIssueOrder(order)))
+        .toList();
   }
 
   /** Plans the pair with the earlier requests of their workflows, if there are any. */
@@ -130,12 +132,12 @@ public final class Planner {
           .toList();
     }
     if (witness.anomaly() == Anomaly.NONE) {
-      return new OvertakenInserts(recording, getContested())
-              .findActors(first, second)
-              .or(() -> new RequeuedWork(recording, getContested()).findActors(first, second))
-              .map(this::createPlan)
-              .stream()
-              .toList();
+      return Stream.concat(
+              new OvertakenInserts(recording, getContested()).listActors(first, second).stream(),
+              new RequeuedWork(recording, getContested()).findActors(first, second).stream())
+          .limit(MAX_THIRD_ACTOR_COUNT)
+          .map(this::createPlan)
+          .toList();
     }
     List<Event> roots = listRoots();
     Set<Site> thirdSites = new HashSet<>();

@@ -42,7 +42,7 @@ public final class Prover {
   private static final Verdict COMMUTING = new Verdict.Refuted("The accesses commute");
   private static final Verdict UNCERTAIN_ISSUE_ORDER =
       new Verdict.Inconclusive(
-          "The verdict depends on which operation was issued first, which clock uncertainty or a chain of messages leaves open",
+          "The verdict depends on which operation was issued first, or on whether one request caused the other, which the recording leaves open",
           "wait for a later occurrence");
 
   private static final Verdict UNCERTAIN_OUTSIDE_ORDER =

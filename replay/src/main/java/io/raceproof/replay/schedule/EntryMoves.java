@@ -2,6 +2,7 @@ package io.raceproof.replay.schedule;
 
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.run.RunStep;
+import io.raceproof.replay.plan.CarriedId;
 import io.raceproof.replay.plan.FollowUp;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -46,10 +47,23 @@ final class EntryMoves {
                     order.getReadiness(root),
                     () -> {
                       unstartedRoots.remove(actor);
-                      context.testbed().injectEntry(root);
+                      context.testbed().injectEntry(bindCarriedId(actor, root));
                     })));
     unstartedFollowUps.forEach(followUp -> findStart(followUp).ifPresent(moves::add));
     return moves;
+  }
+
+  private Event bindCarriedId(int actor, Event root) {
+    return CarriedId.find(context.plan(), actor)
+        .flatMap(
+            carried -> {
+              String stepKey = context.counterparts().getStepKey(carried.allocation());
+              return order.log().getCompletedSteps().stream()
+                  .filter(step -> step.stepKey().equals(stepKey))
+                  .findFirst()
+                  .map(step -> carried.bindId(root, step.event()));
+            })
+        .orElse(root);
   }
 
   /** A client whose first request was refused has no id, and sends nothing. */

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
-import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.event.ValueSummary;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,6 +37,19 @@ class IssueOrderTest {
     Event write = trace.addAccess(150, AccessType.WRITE, "order", 2).getLastEvent();
 
     assertThat(listActors(read, write)).isEqualTo(absent ? List.of(1, 0) : List.of());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"180, true", "120, false"})
+  void ordersUnawaitedWriteBeforeALaterRead(long writeMicros, boolean reversed) {
+    Event write =
+        trace.addForkedAccess(writeMicros, AccessType.WRITE, "order", VALUE).getLastEvent();
+    Event read = trace.addAccess(150, AccessType.READ, "order", 2).getLastEvent();
+    IssueOrder order = new IssueOrder(new Recording(List.of(trace.build())));
+
+    assertThat(listActors(write, read)).isEqualTo(reversed ? List.of(0, 1) : List.of());
+    assertThat(order.listUncertainOrders(createBranches(write), write, read))
+        .isEqualTo(reversed ? List.of() : List.of(List.of(0, 1)));
   }
 
   /** The first request responds at 200, and the two clocks differ by at most 10 microseconds. */
@@ -96,10 +108,12 @@ class IssueOrderTest {
   }
 
   private List<Integer> listActors(Event forked, Event other) {
-    Trace built = trace.build();
-    ActorSet actors =
-        new ActorSet.Branches(
-            built.findRootEntry().orElseThrow(), forked.getPath().getPrefix(1), List.of());
-    return new IssueOrder(new Recording(List.of(built))).listActors(actors, forked, other);
+    return new IssueOrder(new Recording(List.of(trace.build())))
+        .listActors(createBranches(forked), forked, other);
+  }
+
+  private ActorSet createBranches(Event forked) {
+    return new ActorSet.Branches(
+        trace.build().findRootEntry().orElseThrow(), forked.getPath().getPrefix(1), List.of());
   }
 }

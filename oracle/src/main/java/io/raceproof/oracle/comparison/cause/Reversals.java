@@ -14,6 +14,8 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -118,7 +120,7 @@ public record Reversals(Comparison comparison, int earlier, int later) {
     Behavior actual = suspect.getBehavior(later);
     // If the earlier actor is affected too, the two merely exchanged winner and loser.
     boolean exchanged =
-        !suspect.getBehavior(earlier).actions().equals(reference.getBehavior(earlier).actions())
+        !collectWork(suspect).equals(collectWork(reference))
             || comparison.listDifferences(reference).stream()
                 .anyMatch(
                     cell ->
@@ -162,6 +164,16 @@ public record Reversals(Comparison comparison, int earlier, int later) {
                 + " that was issued first, so "
                 + Phrases.describeEnding(comparison, cells));
     return Optional.of(violation);
+  }
+
+  /** A branch that runs late makes the same writes, although after its request's response. */
+  private Set<Behavior.Action> collectWork(Observation run) {
+    return run.getBehavior(earlier).actions().stream()
+        .map(
+            action ->
+                new Behavior.Action(
+                    action.frames(), action.table(), action.inserts(), /* detached= */ false))
+        .collect(Collectors.toSet());
   }
 
   private static boolean isProducedBy(Observation run, Cell cell, int actor) {
