@@ -10,3 +10,4 @@
 - **Tests:** `UnfinishedWorkTest` and `WaitingAssemblyTest`.
 - **Cost:** two small events for each request that leaves such work behind. A task that an executor discards makes its candidate wait 60 s.
 - **Still unknown:** a timer that has not fired, because most are timeouts that get cancelled, an element of an in-process queue from which no worker has taken one yet, and work in the entry's own task after its event.
+- **Delayed tasks** (fixes-33): A sandbox runs a request's task that is delayed by up to 60 s. A later one is a job of its own, which no run includes, so a charge that two requests scheduled was `refuted`. Scheduling it is now a [side effect](work-outside-the-trace.md) (`OutsideWorkIT`).

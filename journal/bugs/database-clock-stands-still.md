@@ -18,4 +18,6 @@
 - **Tests:** `OutsideWorkIT`, `RerunIT`, `PostgresClockTest`, `RedisStoreTest`, `SeedingTest`, and the cases `expiring-row`, `swept-row`, `database-lease`, `database-time-key` and `nano-time-key`. `swept-row` is `benign`. `expiring-row` is an anomaly.
   Only the two cases cover a probe's delay from end to end.
 - **Cost:** One more round trip in a sandbox for each PostgreSQL statement that reads the clock. A fix that reads `$$NOW` is never `fixed`.
-- **Left open:** PostgreSQL's views, routines, triggers and defaults keep the real clock (`open/frameworks/routine-lease`).
+- **Stored code** (frameworks-16): PostgreSQL's views, routines, policies and triggers keep the real clock. A run under a setting now has a doubt if it reaches one that names a clock function, unless that code compares nothing and only stores the time, as an `updated_at` trigger does.
+  Rewriting the definitions would let a correct lease in a routine be `fixed`, but needs the setting before every statement and changes the code that the seed's analysis reads. It was not built. The tests are `OutsideWorkIT` and the case `routine-lease`.
+- **Left open:** A column's default keeps the real clock.

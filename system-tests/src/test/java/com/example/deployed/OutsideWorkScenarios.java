@@ -21,6 +21,9 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Races whose result depends on work that no trace follows, or on the database's clock. Arguments:
@@ -29,6 +32,10 @@ import java.util.concurrent.ConcurrentLinkedQueue;
  */
 public final class OutsideWorkScenarios {
   private static final long OVERLAP_MILLIS = 500;
+
+  /** Ends a {@code BUILD} whose lease is tested by a routine. */
+  private static final String ROUTINE_SUFFIX = " by routine";
+
   private static final String BUILD = Objects.toString(System.getenv("BUILD"), "");
   private static final Queue<String> QUEUED_IDS = new ConcurrentLinkedQueue<>();
 
@@ -38,6 +45,7 @@ public final class OutsideWorkScenarios {
   private final Set<String> dueIds = ConcurrentHashMap.newKeySet();
   private final Map<String, String> cachedStatuses = new ConcurrentHashMap<>();
   private final Queue<StringReader> idleReaders = new ConcurrentLinkedQueue<>();
+  private final ScheduledExecutorService timers = Executors.newSingleThreadScheduledExecutor();
   private final int port;
 
   private OutsideWorkScenarios(int port) {
@@ -82,6 +90,7 @@ public final class OutsideWorkScenarios {
       case "map" -> idsByAttempt.put(UUID.randomUUID(), row.id);
       case "set" -> dueIds.add(row.id);
       case "cache" -> cachedStatuses.merge(row.id, "paid", (cached, status) -> status);
+      case "timer" -> timers.schedule(this::sendWithoutHook, 1, TimeUnit.HOURS);
       case "socket" -> sendWithoutHook();
       case "pool" -> idleReaders.add(new StringReader(""));
       default -> new Receipt(new ArrayList<>()).lines().add(row.id);
@@ -118,8 +127,13 @@ public final class OutsideWorkScenarios {
         BUILD.equals("minute") ? "to_char(current_timestamp, 'YYYYMMDDHH24MI')::bigint" : "#";
     if (!BUILD.isEmpty()
         && row.execute(
-                "INSERT INTO leases VALUES (%s, now() + interval '%s') ON CONFLICT (id) DO UPDATE SET expires = excluded.expires WHERE leases.expires < now()"
-                    .formatted(name, BUILD.equals("minute") ? "1 hour" : BUILD))
+                "INSERT INTO leases VALUES (%s, now() + interval '%s') ON CONFLICT (id) DO UPDATE SET expires = excluded.expires WHERE %s"
+                    .formatted(
+                        name,
+                        BUILD.equals("minute") ? "1 hour" : BUILD.replace(ROUTINE_SUFFIX, ""),
+                        BUILD.endsWith(ROUTINE_SUFFIX)
+                            ? "has_ended(leases.expires)"
+                            : "leases.expires < now()"))
             .equals("0")) {
       throw new ScenarioServer.Refusal();
     }

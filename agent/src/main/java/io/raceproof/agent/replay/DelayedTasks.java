@@ -5,6 +5,7 @@ import io.raceproof.agent.context.Task;
 import io.raceproof.agent.context.Tracer;
 import io.raceproof.agent.util.WeakIdentityMap;
 import io.raceproof.protocol.gate.AgentMessage.TimerKind;
+import io.raceproof.protocol.gate.SideEffect;
 
 /**
  * Keeps scheduled tasks out of their schedulers until the host releases them. That covers the
@@ -41,6 +42,10 @@ final class DelayedTasks {
             : delayNanos > 0 && (job != null || owner != null);
     // A context continues in its own task, whose clocks have to pass the delay.
     Task resumed = AsyncContext.getCurrent() == null ? null : owner;
+    if (held && job != null) {
+      // No run includes a job that its request schedules.
+      ReplayBackend.getInstalled().reportSideEffect(SideEffect.Kind.TIMER, job.name);
+    }
     if (held) {
       requestIds.put(
           scheduledTask,

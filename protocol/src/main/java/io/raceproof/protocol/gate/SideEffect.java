@@ -18,6 +18,8 @@ public record SideEffect(Kind kind, String target) {
     /** A request or connection belongs to no trace of the run, as when its client has no hook. */
     CALL,
     /** A database notifies its listeners. The target is the statement. */
-    NOTIFICATION
+    NOTIFICATION,
+    /** A task is scheduled as a job of its own. The target is the job's name. */
+    TIMER
   }
 }

@@ -35,6 +35,7 @@ record SurplusEffects(List<List<SideEffect>> serialEffects) {
           case APPEND -> "add an element to %s in memory";
           case CALL -> "reach %s outside their traces, as by a client without a hook,";
           case NOTIFICATION -> "notify the database's listeners by `%s`";
+          case TIMER -> "schedule a task of %s for later";
           case FILE_LOCK -> "lock %s";
         };
     return new Verdict.Inconclusive(

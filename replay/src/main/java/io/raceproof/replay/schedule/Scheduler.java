@@ -272,7 +272,7 @@ public final class Scheduler {
     return context.stores().findRealClockRead(steps.stream().map(RunStep::event).toList()).isEmpty()
         ? finder.getDoubt()
         : new Verdict.Inconclusive(
-            "A command reads its server's clock, which the sandbox cannot advance",
+            "A command, or a routine, view or trigger that it runs, reads its server's clock, which the sandbox cannot advance",
             "pass the service's time to that command");
   }
 

@@ -23,12 +23,13 @@ import org.junit.jupiter.api.Test;
  */
 class OutsideWorkIT extends SqlFixFixture {
   private static final List<String> HAND_OFFS =
-      List.of("list", "queue", "map", "set", "notify", "trigger", "socket");
+      List.of("list", "queue", "map", "set", "timer", "notify", "trigger", "socket");
   private static final List<String> TWINS =
       List.of("list-fixed", "notify-fixed", "local", "pool", "cache");
   private static final String ROUTINES =
       """
     CREATE TABLE leases (id BIGINT PRIMARY KEY, expires TIMESTAMPTZ NOT NULL);
+    CREATE FUNCTION has_ended(expires TIMESTAMPTZ) RETURNS boolean LANGUAGE sql STABLE RETURN expires < now();
     CREATE FUNCTION announce() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NOTIFY charges; RETURN NEW; END';
     CREATE TRIGGER announce AFTER UPDATE ON t_trigger FOR EACH ROW EXECUTE FUNCTION announce();
     """;
@@ -77,6 +78,7 @@ class OutsideWorkIT extends SqlFixFixture {
 
     assertThat(rerunBundles(bundle, "1 hour")).as("log in %s", directory).isZero();
     assertThat(rerunBundles(bundle, "2 seconds")).isEqualTo(3);
+    assertThat(rerunBundles(bundle, "2 seconds by routine")).isEqualTo(3);
     assertThat(rerunBundles(bundle, "minute")).isIn(1, 3);
   }
 

@@ -61,6 +61,14 @@ public interface PrivateStore extends PrivateServer {
   default void setClock(ClockSetting setting) {}
 
   /**
+   * Whether {@code command} runs stored code that tests a clock which {@link #setClock} does not
+   * change.
+   */
+  default boolean runsCodeOnRealClock(Event command) {
+    return false;
+  }
+
+  /**
    * Lists the messages that {@code commands} made this server send to its other clients, and that
    * no event shows.
    */

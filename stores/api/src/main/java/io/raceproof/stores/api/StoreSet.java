@@ -383,7 +383,19 @@ public final class StoreSet implements Closeable {
         : StoreDrivers.streamStoreDrivers()
             .flatMap(
                 driver -> listCommands(runEvents, driver).stream().filter(driver::readsRealClock))
-            .findFirst();
+            .findFirst()
+            .or(() -> findStoredClockRead(runEvents));
+  }
+
+  private Optional<Event> findStoredClockRead(List<Event> runEvents) {
+    return servers.getActiveServers().entrySet().stream()
+        .flatMap(
+            server ->
+                server.getValue() instanceof PrivateStore store
+                    ? filterByServer(runEvents, server.getKey()).stream()
+                        .filter(store::runsCodeOnRealClock)
+                    : Stream.empty())
+        .findFirst();
   }
 
   /** As {@link PrivateStore#listSideEffects}, on every server. */

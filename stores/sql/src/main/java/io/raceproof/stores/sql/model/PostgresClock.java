@@ -40,6 +40,17 @@ public final class PostgresClock {
     return !replaceFunctions(sql).equals(sql);
   }
 
+  /** Whether the stored code {@code body} names a clock function outside its texts and comments. */
+  public static boolean namesFunction(String body) {
+    Matcher token = TOKEN.matcher(body);
+    while (token.find()) {
+      if (token.group("function") != null || token.group("keyword") != null) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Leaves definitions as they are, because a default or an index cannot hold a subquery. */
   public static String replaceFunctions(String sql) {
     StringBuilder result = new StringBuilder();

@@ -258,6 +258,27 @@ final class SqlStore implements PrivateStore {
         .toList();
   }
 
+  /** MySQL's stored code reads its session's clock. */
+  @Override
+  public synchronized boolean runsCodeOnRealClock(Event command) {
+    SqlIdentity identity = SqlIdentity.valueOf(command.operation().target());
+    List<Execution> executions = BoundStatement.decodeExecutions(command.operation());
+    return identity.dialect() == SqlDialect.POSTGRESQL
+        && databases.values().stream()
+            .filter(database -> database.getIdentity().database().equals(identity.database()))
+            .map(Database::getStoredCode)
+            .anyMatch(
+                code ->
+                    executions.stream()
+                        .anyMatch(
+                            execution ->
+                                code.decidesByClock(
+                                    execution.statement().template(),
+                                    execution.model().kind().isWrite()
+                                        ? Set.of(execution.model().getTarget().table())
+                                        : Set.of())));
+  }
+
   @Override
   public synchronized void restoreObservedValues(Event recordedCommand) {
     loadedSeed.forEachDatabase(seed -> seed.restoreObservedRows(recordedCommand));
