@@ -5,5 +5,5 @@
 - **Options:** Learning no load in a rerun would also slow down every rerun that reproduces, which had timed out before.
 - **Fix:** A load may still help a rerun to reproduce. If the rerun finds no harm, it is repeated on fresh processes with each load as a step.
 - **The first fix was not enough.** Both flows were still `fixed`. The fresh search ended `inconclusive` and asked for a recorded read, and the replay after that lookup began on a process that had cached the entity, so it saw no load at all. A rerun now always starts on fresh processes.
-- **Test:** The tester's flows `lazy-lock` and `cold-lock`, which stayed `confirmed` in one run each, and are not in the repository yet. `LazyLoadsTest` covers only the switch, so no test of the suite fails without the repetition.
+- **Test:** `RerunIT` with `cached-lock`, `LazyLoadsTest`, and the cases `finds/slices/lazy-lock` and `finds/slices/cold-lock`.
 - **Cost:** Clearing a correct fix of such a service restarts its processes for every run, as on `16e159c7`, after the warm search. The reruns of these two flows took 33 s, and 212 s in three replays.

@@ -8,5 +8,6 @@
 - **Rejected:** The start of a day would expose coarser keys, but would also expire recorded sessions and offers.
 - **Cost:** Two more runs in each harmless rerun, and a second search if they differ. An imported entry has another `POD_NAME`.
 - **Tests:** `RerunIT` with `lock-of-second`, `ServiceSettingsTest`, `InstanceIdentityTest`, `CatalogFilesTest`.
-- **Longer periods:** A key that holds the hour or the day still passed. The rerun now also tries the start of the recorded hour and of its UTC day. It moves the clocks back, so that no recorded deadline has passed.
-  That costs three more runs, and one more search if a call or key may depend on the clock. The hour is searched only if the requests do not do their work across midnight. The day of another time zone, and a month, remain.
+- **Longer periods:** A key that holds the hour or the day still passed. A first fix tried the start of the recorded hour and of its UTC day, which left a month, a week and every other time zone. A list of periods cannot end.
+  The rerun now runs one request 400 days earlier. If a word of a call or key changes that lasts from one minute to the next, bisection finds the minute at which it changed, and the search is repeated across that minute.
+  It moves the clocks back, so that no recorded deadline has passed. That costs two runs, and 22 more and a search for each such period. `RerunIT` has `lock-of-day`, `lock-of-local-day` and `lock-of-month`.

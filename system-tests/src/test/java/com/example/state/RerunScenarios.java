@@ -8,7 +8,11 @@ import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.channels.Selector;
 import java.nio.file.Files;
+import java.time.LocalDate;
+import java.time.YearMonth;
+import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -20,6 +24,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.Transaction;
 import redis.clients.jedis.params.SetParams;
@@ -42,6 +48,8 @@ public final class RerunScenarios {
   private static final long DEBIT_AMOUNT = 40;
   private static final Set<String> USED_COUPONS = ConcurrentHashMap.newKeySet();
 
+  private static final Map<String, Lock> CACHED_LOCKS = new ConcurrentHashMap<>();
+
   private static final AtomicInteger ACTIVE_REQUEST_COUNT = new AtomicInteger();
 
   private static final ExecutorService POLLERS = Executors.newCachedThreadPool();
@@ -54,6 +62,7 @@ public final class RerunScenarios {
         (scenario, key) -> {
           try (Jedis redis = new Jedis("127.0.0.1", Integer.parseInt(arguments[0]), 0)) {
             redis.incr("requests");
+            Runnable release = BUILD.equals("cached-lock") ? takeCachedLock(redis, key) : () -> {};
             if (scenario.equals("sale")) {
               sellUnit(redis, key);
             } else if (scenario.equals("wallet")) {
@@ -76,8 +85,20 @@ public final class RerunScenarios {
             } else if (!BUILD.equals("idle")) {
               redeemCoupon(redis, key);
             }
+            release.run();
           }
         });
+  }
+
+  /** Returns its release. Two requests that both miss the cache get different locks. */
+  private static Runnable takeCachedLock(Jedis redis, String key) {
+    Lock lock = CACHED_LOCKS.get(key);
+    if (lock == null) {
+      lock = new ReentrantLock(redis.exists("fair-locks"));
+      CACHED_LOCKS.put(key, lock);
+    }
+    lock.lock();
+    return lock::unlock;
   }
 
   private static void sellUnit(Jedis redis, String key) throws InterruptedException {
@@ -171,6 +192,8 @@ public final class RerunScenarios {
       case "lock-in-namespace" -> ":" + System.getenv("LOCK_NAMESPACE");
       case "lock-of-second" -> ":" + System.currentTimeMillis() / 1000;
       case "lock-of-day" -> ":" + System.currentTimeMillis() / TimeUnit.DAYS.toMillis(1);
+      case "lock-of-local-day" -> ":" + LocalDate.now(ZoneOffset.ofHoursMinutes(5, 45));
+      case "lock-of-month" -> ":" + YearMonth.now(ZoneOffset.ofHours(-7));
       case "lock-of-monotonic-minute" -> ":" + TimeUnit.NANOSECONDS.toMinutes(System.nanoTime());
       default -> "";
     };

@@ -7,7 +7,6 @@ import io.raceproof.protocol.event.Position;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.run.Perturbation;
-import io.raceproof.protocol.run.StoreState;
 import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.schedule.LiveSetGrewException;
 import io.raceproof.replay.schedule.RunContext;
@@ -19,17 +18,20 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Repeats a harmless rerun with the start of a minute, an hour or a day between the two actors'
+ * Repeats a harmless rerun with the start of a minute or of a longer period between the two actors'
  * clock readings. The recorded requests mostly share a second, so an idempotency key or a lock that
  * is named after the time guards only them. Production did not show these readings, so a harm is
  * only a doubt.
@@ -37,79 +39,120 @@ import java.util.stream.Stream;
 record ClockBoundary(Testbed testbed, StoreSet stores) {
   private static final Duration MARGIN = Duration.ofMillis(50);
 
-  /** In the order of their searches. Recorded credentials may not hold at a distant time. */
-  private enum Period {
-    MINUTE("a minute", ChronoUnit.MINUTES),
-    DAY("a day", ChronoUnit.DAYS),
-    HOUR("an hour", ChronoUnit.HOURS);
+  /** Longer than a year, so that every calendar period has begun since. */
+  private static final Duration MAX_PERIOD = Duration.ofDays(400);
 
-    private final String description;
-    private final ChronoUnit unit;
+  private static final Duration MINUTE = Duration.ofMinutes(1);
 
-    Period(String description, ChronoUnit unit) {
-      this.description = description;
-      this.unit = unit;
+  /** A call may hold the day, and a lock's name the month. */
+  private static final int MAX_PERIOD_COUNT = 3;
+
+  private static final Pattern WORD = Pattern.compile("[\\w:.+-]++");
+
+  Optional<Verdict> findDoubt(ReplayPlan pair, Supplier<Verdict> rerun) {
+    Instant next = findOverlapTime(pair).plusSeconds(61).truncatedTo(ChronoUnit.MINUTES);
+    Map<Long, Duration> offsets = computeOffsets(pair, next);
+    if (offsets.isEmpty()) {
+      return Optional.empty();
     }
-
-    /** A longer period's start precedes {@code time}, so that no recorded deadline has passed. */
-    Instant findBoundary(Instant time) {
-      return time.plusSeconds(this == MINUTE ? 61 : -1).truncatedTo(unit);
-    }
-
-    /** Returns the actor that moves to another period than its recorded one. */
-    int getMovedActor() {
-      return this == MINUTE ? 1 : 0;
+    // Without any offset, a database has its real time, which may be in the boundary's minute.
+    Map<Long, Duration> noOffsets =
+        offsets.keySet().stream().collect(Collectors.toMap(id -> id, id -> Duration.ZERO));
+    try {
+      Optional<List<String>> unshifted = listCallsAndKeys(pair, 1, noOffsets);
+      Optional<Verdict> doubt =
+          unshifted.isPresent() && unshifted.equals(listCallsAndKeys(pair, 1, offsets))
+              ? Optional.empty()
+              : searchAcross(pair, next, "a minute begins", rerun);
+      return doubt.or(() -> findDoubtOnLongerPeriods(pair, next, rerun));
+    } finally {
+      testbed.setClockOffsets(Map.of());
     }
   }
 
-  Optional<Verdict> findDoubt(ReplayPlan pair, Supplier<Verdict> rerun) {
-    Map<Integer, Optional<List<Object>>> unshiftedByActor = new HashMap<>();
-    for (Period period : Period.values()) {
-      Map<Long, Duration> offsets = computeOffsets(pair, period);
-      if (offsets.isEmpty()) {
-        break;
+  /**
+   * Finds the start of each longer period by bisection, as the last minute at which a word of a
+   * call or key changed. It lies before {@code next}, so that no recorded deadline has passed.
+   */
+  private Optional<Verdict> findDoubtOnLongerPeriods(
+      ReplayPlan pair, Instant next, Supplier<Verdict> rerun) {
+    Set<String> words = collectWordsBefore(pair, next);
+    Instant earliest = next.minus(MAX_PERIOD);
+    words.removeAll(collectWordsBefore(pair, earliest));
+    if (!words.isEmpty()) {
+      // A period may have begun in the last minute or begin in the next, but not in both.
+      Set<String> lastingWords = collectWordsBefore(pair, next.minus(MINUTE));
+      lastingWords.addAll(collectWordsBefore(pair, next.plus(MINUTE)));
+      words.retainAll(lastingWords);
+    }
+    for (int count = 0; count < MAX_PERIOD_COUNT && !words.isEmpty(); count++) {
+      Instant boundary = findLastChange(pair, words, earliest, next);
+      Optional<Verdict> doubt =
+          searchAcross(
+              pair,
+              boundary,
+              "a period that a call or key names begins, as at " + boundary + ",",
+              rerun);
+      if (doubt.isPresent()) {
+        return doubt;
       }
-      int actor = period.getMovedActor();
-      try {
-        // Without any offset, a database has its real time, which may be in the boundary's period.
-        testbed.setClockOffsets(
-            offsets.keySet().stream().collect(Collectors.toMap(id -> id, id -> Duration.ZERO)));
-        Optional<List<Object>> unshifted =
-            unshiftedByActor.computeIfAbsent(actor, unused -> listCallsAndKeys(pair, actor));
-        testbed.setClockOffsets(offsets);
-        // Searches only if a call or key depends on the clock.
-        if (unshifted.isEmpty() || !unshifted.equals(listCallsAndKeys(pair, actor))) {
-          Verdict verdict = rerun.get();
-          if (!verdict.showsNoHarm()) {
-            return Optional.of(createDoubt(period, verdict));
-          }
-          if (period == Period.DAY && verdict.dismissesWitness()) {
-            // The requests did their work across midnight, where an hour begins too.
-            break;
-          }
-        }
-      } finally {
-        testbed.setClockOffsets(Map.of());
-      }
+      words.retainAll(collectWordsBefore(pair, boundary));
     }
     return Optional.empty();
   }
 
-  private static Verdict createDoubt(Period period, Verdict verdict) {
+  /**
+   * The first actor uses all {@code words} just before {@code end}, and not just before {@code
+   * start}.
+   */
+  private Instant findLastChange(ReplayPlan pair, Set<String> words, Instant start, Instant end) {
+    long halfMinutes = Duration.between(start, end).toMinutes() / 2;
+    if (halfMinutes == 0) {
+      return start;
+    }
+    Instant middle = start.plus(halfMinutes, ChronoUnit.MINUTES);
+    return collectWordsBefore(pair, middle).containsAll(words)
+        ? findLastChange(pair, words, start, middle)
+        : findLastChange(pair, words, middle, end);
+  }
+
+  private Set<String> collectWordsBefore(ReplayPlan pair, Instant boundary) {
+    return listCallsAndKeys(pair, 0, computeOffsets(pair, boundary)).stream()
+        .flatMap(List::stream)
+        .flatMap(text -> WORD.matcher(text).results())
+        .map(MatchResult::group)
+        .collect(Collectors.toCollection(HashSet::new));
+  }
+
+  private Optional<Verdict> searchAcross(
+      ReplayPlan pair, Instant boundary, String condition, Supplier<Verdict> rerun) {
+    testbed.setClockOffsets(computeOffsets(pair, boundary));
+    return Optional.of(rerun.get())
+        .filter(verdict -> !verdict.showsNoHarm())
+        .map(verdict -> createDoubt(condition, verdict));
+  }
+
+  private static Verdict createDoubt(String condition, Verdict verdict) {
     return Assumptions.createDoubt(
-        "The harm is gone only at the recorded times. If %s begins between the two requests: "
-            .formatted(period.description),
+        "The harm is gone only at the recorded times. If %s between the two requests: "
+            .formatted(condition),
         verdict,
         "derive the idempotency key or the lock's name from the request alone, without the current time");
   }
 
+  private static Instant findOverlapTime(ReplayPlan pair) {
+    return toInstant(
+        Math.max(
+            listPositions(pair, 0).stream().mapToLong(Position::endMicros).max().orElse(0),
+            listPositions(pair, 1).stream().mapToLong(Position::startMicros).min().orElse(0)));
+  }
+
   /** Returns no offsets unless each actor has its own traces. */
-  private static Map<Long, Duration> computeOffsets(ReplayPlan pair, Period period) {
+  private static Map<Long, Duration> computeOffsets(ReplayPlan pair, Instant boundary) {
     List<Position> earlier = listPositions(pair, 0);
     List<Position> later = listPositions(pair, 1);
     Instant end = toInstant(earlier.stream().mapToLong(Position::endMicros).max().orElse(0));
     Instant start = toInstant(later.stream().mapToLong(Position::startMicros).min().orElse(0));
-    Instant boundary = period.findBoundary(Collections.max(List.of(start, end)));
     Map<Long, Duration> offsets = new HashMap<>();
     earlier.forEach(
         position -> offsets.put(position.traceId(), Duration.between(end, boundary).minus(MARGIN)));
@@ -123,7 +166,9 @@ record ClockBoundary(Testbed testbed, StoreSet stores) {
   }
 
   /** Returns empty if {@code actor} cannot run alone on the recorded state. */
-  private Optional<List<Object>> listCallsAndKeys(ReplayPlan pair, int actor) {
+  private Optional<List<String>> listCallsAndKeys(
+      ReplayPlan pair, int actor, Map<Long, Duration> offsets) {
+    testbed.setClockOffsets(offsets);
     try {
       RunContext context = RunContext.start(testbed, stores, pair, /* recordedBuild= */ false);
       RunResult result =
@@ -134,18 +179,21 @@ record ClockBoundary(Testbed testbed, StoreSet stores) {
       return result.doubt() != null
           ? Optional.empty()
           : Optional.of(
-              Stream.<Object>concat(
+              Stream.concat(
                       result
                           .run()
                           .streamEvents()
                           .map(
                               event ->
                                   event.kind() == EventKind.CALL
-                                      ? event.operation().request()
-                                      : event.accesses().stream().map(Access::resource).toList()),
+                                      ? event.operation().request().toUtf8()
+                                      : event.accesses().stream()
+                                          .map(Access::resource)
+                                          .toList()
+                                          .toString()),
                       result.statesAfterSteps().stream()
                           .flatMap(state -> state.entries().stream())
-                          .map(StoreState.Entry::key)
+                          .map(entry -> entry.key().toString())
                           .distinct())
                   .toList());
     } catch (SandboxException | LiveSetGrewException | IllegalArgumentException | IOException e) {

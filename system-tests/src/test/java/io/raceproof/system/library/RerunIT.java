@@ -93,8 +93,11 @@ class RerunIT extends ScenarioContract {
     assertThat(actual).isEqualTo(expected);
     assertThat(rerunBundle(coupon, "timed-wait")).as("timed-wait").isEqualTo(3);
     assertThat(rerunBundle(coupon, "lock-unless-exempt")).isEqualTo(3);
+    assertThat(rerunBundle(coupon, "cached-lock")).as("cached-lock").isIn(1, 3);
     assertThat(rerunBundle(coupon, "lock-of-second")).isIn(1, 3);
     assertThat(rerunBundle(coupon, "lock-of-day")).isIn(1, 3);
+    assertThat(rerunBundle(coupon, "lock-of-local-day")).isIn(1, 3);
+    assertThat(rerunBundle(coupon, "lock-of-month")).isIn(1, 3);
     assertThat(rerunBundle(coupon, "lock-of-monotonic-minute")).isIn(1, 3);
     assertThat(List.of(rerunBundle(sale, "unchecked"), rerunBundle(coupon, "unchecked")))
         .containsOnly(3);
