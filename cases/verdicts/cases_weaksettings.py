@@ -12,12 +12,12 @@ TRANSACTION_CONDITION = ('!redis.execute(new SessionCallback<List<Object>>() { p
                          ' redis.multi(); getValue("locking:" + id); getValue("locale:" + id); return redis.exec(); } }).contains("off")')
 
 # Correct fixes.
-add_case("multivalue", 'setValue("locking:" + id, "on"); ', TRANSACTION_CONDITION)
 add_case("globalvalue", 'setValue("locking", "on"); ', '!"off".equals(getValue("locking"))')
 add_case("entityhash", '$H.put(toKey("settings:" + id), "locale", "de"); ', '!$H.entries(toKey("settings:" + id)).containsKey("exempt")')
 
 # An entity that sends no traffic may have the value that disables the lock.
 add_case("entityvalue", 'setValue("locking:" + id, "on"); ', '!"off".equals(getValue("locking:" + id))', has_partial_fix=True)
+add_case("multivalue", 'setValue("locking:" + id, "on"); ', TRANSACTION_CONDITION, has_partial_fix=True)
 
 # Wrong fixes: production's value disables the lock.
 add_case("entityexempt", 'setValue("locking:" + id, "off"); ', '!"off".equals(getValue("locking:" + id))')

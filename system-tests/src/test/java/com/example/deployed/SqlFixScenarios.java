@@ -47,7 +47,7 @@ public final class SqlFixScenarios {
               case "flag" -> flow.sellUnderConditionalLock();
               case "claim" -> flow.sellAfterClaim();
               case "subquery" -> flow.bookUnlessBooked();
-              case "milestone", "serialized" -> flow.rewardNinthOrder();
+              case "milestone", "serialized", "filtered" -> flow.rewardNinthOrder();
               case "rows", "unlimited", "distant" -> flow.bookBelowLimit();
               case "column", "guarded" -> flow.decrementAfterCheck();
               default -> flow.sellUnderLock();
@@ -172,11 +172,13 @@ public final class SqlFixScenarios {
 
   /** A transaction keeps the row locked until its count has been read. */
   private void rewardNinthOrder() throws SQLException, InterruptedException {
-    connection.setAutoCommit(scenario.equals("milestone"));
+    connection.setAutoCommit(!scenario.equals("serialized"));
     execute("SELECT quantity FROM @" + filter);
     execute("UPDATE @ SET quantity = quantity + 1" + filter);
     Thread.sleep(OVERLAP_MILLIS);
-    if (Long.parseLong(execute("SELECT quantity FROM @" + filter)) == 9) {
+    if (scenario.equals("filtered")
+        ? !execute("SELECT id FROM @" + filter + " AND quantity = 30").isEmpty()
+        : Long.parseLong(execute("SELECT quantity FROM @" + filter)) == 9) {
       execute("INSERT INTO gifts (id) VALUES (" + entityId + ")");
     }
     connection.setAutoCommit(true);

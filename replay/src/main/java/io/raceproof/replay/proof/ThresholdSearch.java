@@ -7,6 +7,7 @@ import io.raceproof.protocol.run.StoreState;
 import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.schedule.RunContext;
 import io.raceproof.replay.schedule.RunResult;
+import io.raceproof.replay.threshold.ComparedLiterals;
 import io.raceproof.replay.threshold.Extrapolation;
 import io.raceproof.replay.threshold.Threshold;
 import java.io.IOException;
@@ -28,11 +29,12 @@ import org.jspecify.annotations.Nullable;
  * Far from a limit or a milestone, every order of two additions ends alike.
  *
  * <p>The comparisons that the services evaluate predict those states. A limit that only the store
- * evaluates is found by bisection. Such a state is extrapolated, so a harm there is only a doubt.
- * Used once.
+ * evaluates is found by bisection, and a milestone among the numbers in its commands. Such a state
+ * is extrapolated, so a harm there is only a doubt. Used once.
  */
 final class ThresholdSearch {
   private static final int MAX_SEARCH_COUNT = 8;
+  private static final int MAX_LITERAL_SEARCH_COUNT = 16;
   private static final String REMEDY =
       "wait for an occurrence at that value, or make the check and the write atomic";
 
@@ -82,6 +84,9 @@ final class ThresholdSearch {
     Optional<Verdict> doubt = searchThresholds(directions);
     if (doubt.isEmpty() && !refusalTested && mayHideCheck()) {
       doubt = searchStoreLimit(directions);
+    }
+    if (doubt.isEmpty() && !directions.isEmpty()) {
+      doubt = searchLiterals(directions.get(0));
     }
     for (Resource counter : plan.liveSet().listFeedingCounters()) {
       if (doubt.isEmpty()) {
@@ -254,6 +259,32 @@ final class ThresholdSearch {
       }
     }
     return Optional.empty();
+  }
+
+  /** Searches around each number that only a statement or a script compares. */
+  private Optional<Verdict> searchLiterals(Direction direction) throws IOException {
+    ComparedLiterals literals = new ComparedLiterals(direction.key);
+    List<BigDecimal> counts =
+        history.listSuspects().stream()
+            .filter(RunResult::feasible)
+            .flatMap(result -> literals.listNumbers(result.run()).stream())
+            .distinct()
+            .flatMap(number -> direction.extrapolation.listCountsBefore(number).stream())
+            .distinct()
+            .toList();
+    for (BigDecimal count : counts.subList(0, Math.min(counts.size(), MAX_LITERAL_SEARCH_COUNT))) {
+      Optional<Verdict> doubt = searchFrom(direction, count);
+      if (doubt.isPresent()) {
+        return doubt;
+      }
+    }
+    return counts.size() <= MAX_LITERAL_SEARCH_COUNT
+        ? Optional.empty()
+        : Optional.of(
+            new Verdict.Inconclusive(
+                "The commands on %s compare numbers that need more than %d searches, of which the first did no harm"
+                    .formatted(direction.key.key(), MAX_LITERAL_SEARCH_COUNT),
+                REMEDY));
   }
 
   /** Takes count 0 as accepted, and returns empty if {@code maxCount} is accepted too. */

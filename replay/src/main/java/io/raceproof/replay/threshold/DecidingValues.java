@@ -6,6 +6,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -34,6 +35,16 @@ public final class DecidingValues {
         findNumber(change, value).or(() -> findConstant(change, value)).ifPresent(values::add);
       }
     }
+    // Each element that a lookup in a collection compares has a site of its own.
+    probe.comparisonsByHit().entrySet().stream()
+        .filter(hit -> base.findComparison(hit.getKey()).isEmpty())
+        .map(Map.Entry::getValue)
+        .filter(
+            lookup ->
+                lookup.operator() == Comparison.Operator.EQUAL && lookup.right().equals(value))
+        .map(Comparison::left)
+        .filter(sought -> !sought.equals("null"))
+        .forEach(values::add);
     return probe.comparisonsByHit().keySet().containsAll(hits);
   }
 

@@ -10,6 +10,7 @@ import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The states that repetitions of one actor's change would leave in the numbers, collections and
@@ -122,6 +123,25 @@ public final class Extrapolation {
     Trend trend = getLeadingTrend();
     BigDecimal distance = trend.computeLevel(count).subtract(level).abs();
     return distance.compareTo(trend.step.abs().max(trend.otherStep.abs())) < 0;
+  }
+
+  /**
+   * Lists the repetition counts from which neither, one or both actors bring the level to {@code
+   * level}.
+   */
+  public List<BigDecimal> listCountsBefore(BigDecimal level) {
+    Trend trend = getLeadingTrend();
+    return Stream.of(trend.step.add(trend.otherStep), trend.step, trend.otherStep, BigDecimal.ZERO)
+        .map(level::subtract)
+        .filter(start -> start.signum() >= 0)
+        .map(
+            start ->
+                start
+                    .subtract(trend.start)
+                    .divide(trend.step, Threshold.COUNT_SCALE, RoundingMode.HALF_UP))
+        .filter(count -> count.signum() != 0 && isPossible(count) && canWriteState(count))
+        .distinct()
+        .toList();
   }
 
   private Trend getLeadingTrend() {

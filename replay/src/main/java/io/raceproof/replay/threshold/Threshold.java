@@ -23,7 +23,7 @@ public record Threshold(Side side, Operands first, Operands second, BigDecimal r
   /** A larger operand is a time, an id or a guard against overflow. */
   private static final BigDecimal MAX_OPERAND = BigDecimal.valueOf(Integer.MAX_VALUE - 1_000_000);
 
-  private static final int COUNT_SCALE = 12;
+  static final int COUNT_SCALE = 12;
 
   /** An equality has two thresholds, which differ in {@code resultIfFirst}. */
   public record Side(ComparedValues.Hit hit, boolean resultIfFirst) {}

@@ -6,6 +6,7 @@ import static io.raceproof.protocol.gate.Comparison.Operator.LESS;
 import static io.raceproof.replay.threshold.ThresholdTest.compare;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.raceproof.protocol.gate.Comparison;
 import io.raceproof.replay.schedule.ComparedValues;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -29,6 +30,14 @@ class DecidingValuesTest {
             listValues(
                 "basic", compare(EQUAL, "STAFF", "BASIC"), "x", compare(EQUAL, "STAFF", "X")))
         .containsExactly("STAFF");
+  }
+
+  @Test
+  void findsTheTextThatIsSoughtInAListWithTheCell() {
+    ComparedValues base = ComparedValues.of(List.of(new Comparison(1, 5, EQUAL, "off", "null")));
+    ComparedValues probe = ComparedValues.of(List.of(new Comparison(1, 6, EQUAL, "off", "x")));
+
+    assertThat(listValues("null", base, "x", probe)).containsExactly("off");
   }
 
   @Test

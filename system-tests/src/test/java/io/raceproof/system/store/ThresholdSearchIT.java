@@ -19,6 +19,7 @@ class ThresholdSearchIT extends SqlFixFixture {
       CREATE TABLE t_unlimited (number BIGSERIAL PRIMARY KEY, id BIGINT NOT NULL);
       CREATE TABLE t_distant (number BIGSERIAL PRIMARY KEY, id BIGINT NOT NULL);
       CREATE TABLE t_milestone (id BIGINT PRIMARY KEY, quantity INT NOT NULL);
+      CREATE TABLE t_filtered (id BIGINT PRIMARY KEY, quantity INT NOT NULL);
       CREATE TABLE t_serialized (id BIGINT PRIMARY KEY, quantity INT NOT NULL);
       CREATE TABLE gifts (number BIGSERIAL PRIMARY KEY, id BIGINT NOT NULL);
       CREATE TABLE t_column (id BIGINT PRIMARY KEY, quantity INT NOT NULL);
@@ -27,6 +28,7 @@ class ThresholdSearchIT extends SqlFixFixture {
   private static final String ROWS =
       """
       INSERT INTO t_milestone VALUES (1, 20), (1000, 20);
+      INSERT INTO t_filtered VALUES (1, 20), (1000, 20);
       INSERT INTO t_serialized VALUES (1, 20), (1000, 20);
       INSERT INTO t_column VALUES (1, 20), (1000, 20);
       INSERT INTO t_guarded VALUES (1, 20), (1000, 20);
@@ -43,7 +45,14 @@ class ThresholdSearchIT extends SqlFixFixture {
         startService(writeBuildConfiguration(""));
         for (String scenario :
             List.of(
-                "rows", "unlimited", "column", "guarded", "distant", "milestone", "serialized")) {
+                "rows",
+                "unlimited",
+                "column",
+                "guarded",
+                "distant",
+                "milestone",
+                "filtered",
+                "serialized")) {
           // Parses the scenario's statements.
           assertThat(sendRequest(scenario, 1).join()).isEqualTo(204);
           sendOverlappingRequests(scenario, connection, "LOCK t_" + scenario + " IN SHARE MODE");
@@ -51,13 +60,15 @@ class ThresholdSearchIT extends SqlFixFixture {
       }
 
       waitForVerdicts(List.of(), List.of("unlimited", "guarded", "serialized"), "refuted");
-      waitForVerdicts(List.of(), List.of("rows", "column", "distant", "milestone"), "inconclusive");
+      waitForVerdicts(
+          List.of(), List.of("rows", "column", "distant", "milestone", "filtered"), "inconclusive");
       assertThat(listFindings().findValuesAsText("reason"))
           .filteredOn(reason -> reason.startsWith("If "))
           .map(reason -> reason.substring(0, reason.indexOf(',')))
           .containsOnly(
               "If t_rows:id=1000 starts at 4",
               "If t_column:id=1000 starts at 5",
+              "If t_filtered:id=1000 starts at 28",
               "If t_milestone:id=1000 starts at 8");
       assertThat(listFindings().findValuesAsText("reason"))
           .anyMatch(reason -> reason.contains("The result changes at 49999"));
