@@ -10,3 +10,4 @@
 - **Rejected:** Doubting every job that changes its own state would doubt all that use a lock row or count their runs. Fresh ObjectIds for a repeated request would have fixed one case and left the rule wrong.
 - **Test:** `ShownHarmTest`.
 - **Cost:** One experiment for such a job. A job that follows a stored cursor now gives an anomaly. The recorded corpus scores as before.
+- **A work list from a stub** (fixes-22): A job that only read its list from another service was still trusted. That service may list an entity once, so any stub that names the entity now gives an anomaly. No flow of the recorded corpus changed.

@@ -17,4 +17,5 @@
 - **Rejected:** Running every service for each refutation. Most conflicts are on inert keys or show no anomaly: in one deep run of the fleet, 67 of 77 clearing searches were of a single key, and only 2 of the other 10 followed an anomaly.
 - **Tests:** `SliceSearchTest`, `InertKeysTest`, `SlicedCheckoutIT.sliceClearsNoHarmInTheCodeThatItOmits` and `UnwatchedHopIT.hopNeitherHidesASafeguardNorClearsADuplicate`.
 - **Cost:** A correct flow with an anomaly starts all of its services. A harmless duplicate call through a proxy is now an open question, like one to a third party.
-- **Open:** A conflict without an anomaly, or on an inert key, can still be refuted with a deciding counter as a stub.
+- **Without an anomaly** (C2): A counter is no longer inert if one callee incremented it for both requests, answered them differently, and has no other conflict between them. That callee then runs in every scope with the paths to coupled keys (`InertKeysTest`).
+- **Open:** A counter that gave both requests the same answer stays a stub, although its limit may matter at another value.

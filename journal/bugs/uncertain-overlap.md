@@ -12,5 +12,12 @@
 - **How it showed:** `dropshipbatch` was `refuted` again, at a load average of 280. Its logged trial has three suspect runs, each with the `RPUSH` first, and no second search.
 - **Cause:** Inferred, because the trial lacks production's times. An edge from a write counted as likely once the write had been sent. An export that starts while the `RPUSH` is in flight overlaps it, yet was ordered after it in both searches.
 - **Fix:** An edge to a request's start is likely only if that follows the write's reply. Applying this to replies too broke two tests, in which the values read support the order. The race is then `inconclusive`. That run was not repeated.
-- **Still open:** Clocks whose readings are wrong by more than the overlap give the same refutation.
 - **Test:** `OutsideOrderTest.orderAfterAWriteIsUnlikelyIfTheRequestStartedBeforeItsReply`.
+
+## Readings that are wrong by more than the overlap
+
+- **Cause:** The second search kept every edge that the readings supported, also within their uncertainty. An overlap that they hid was then refuted, and so was its class from a harmless occurrence.
+- **Fix:** Within the uncertainty, an edge to a request's start stays only if the later request read a value that the earlier one wrote, and not the reverse.
+- **Rejected:** Dropping those edges too would leave a client's consecutive updates of one key undecided whenever they ran on two machines. If values are visible, a real overlap has an anomaly and a class of its own.
+- **Test:** `OutsideOrderTest.orderWithinTheClocksUncertaintyIsUnlikelyUnlessAValueShowsIt`. `open/saturated-cpus` was not repeated, and still shows late reports.
+- **Still open:** A clock whose error exceeds its stated uncertainty, and a stub's reply that the readings put just after the other request's write.

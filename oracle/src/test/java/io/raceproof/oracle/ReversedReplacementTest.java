@@ -31,6 +31,14 @@ class ReversedReplacementTest {
   }
 
   @Test
+  void doubtsAPostOfAComputedValueThatArrivesLast() {
+    List<Judgment> judgments =
+        judgeInterleavings("/listings", price -> "cents=" + 119 * Integer.parseInt(price));
+
+    assertThat(judgments).hasSize(6).filteredOn(Judgment.Undecided.class::isInstance).hasSize(2);
+  }
+
+  @Test
   void clearsPostsThatCopyNoStoredValue() {
     assertThat(judgeInterleavings("/events", price -> "editor=u" + price))
         .allMatch(Judgment.Harmless.class::isInstance);

@@ -56,6 +56,7 @@ class ShownHarmTest {
     "work item, ANOMALY",
     "daily marker, ANOMALY",
     "remote item, ANOMALY",
+    "remote list, ANOMALY",
     "lock, CLEARED",
     "run count, CLEARED"
   })
@@ -159,6 +160,8 @@ class ShownHarmTest {
             case "daily marker" -> client.compareAndSet("retained:refilled", null, "true");
             case "remote item" ->
                 !client.postWithReply("orders:80", "/claim", "limit=1", "", "account=a7").isEmpty();
+            case "remote list" ->
+                !client.postWithReply("orders:80", "/page/due", "", "", "account=a7").isEmpty();
             case "lock" -> client.compareAndSet("lock", null, "held");
             default ->
                 client.compareAndSet("runs", client.get("runs"), client.getNumber("runs") + 1);

@@ -84,7 +84,47 @@ public final class InertKeys {
             .collect(Collectors.groupingBy(use -> use.access.resource().withoutField()));
     CacheFills fills = new CacheFills(recording, actorEvents, declarations);
     usesByKey.forEach(
-        (key, uses) -> findRoles(uses, fills).ifPresent(roles -> rolesByKey.put(key, roles)));
+        (key, uses) ->
+            findRoles(uses, fills)
+                .filter(roles -> !mayDecideResponse(uses, recording))
+                .ifPresent(roles -> rolesByKey.put(key, roles)));
+  }
+
+  /**
+   * Whether one handler incremented a counter for two requests and gave them different responses,
+   * although nothing else conflicts between them. Its stub would then refuse one of them even
+   * alone.
+   */
+  private static boolean mayDecideResponse(List<Use> uses, Recording recording) {
+    List<Event> entries =
+        uses.stream()
+            .filter(use -> use.access.isUnitIncrement())
+            .flatMap(use -> recording.findEnclosingEntry(use.event).stream())
+            .filter(entry -> entry.getPath().depth() > 1 && Events.isHttpExchange(entry))
+            .distinct()
+            .toList();
+    return entries.stream()
+        .anyMatch(
+            first ->
+                entries.stream()
+                    .filter(second -> first.position().traceId() < second.position().traceId())
+                    .anyMatch(
+                        second ->
+                            first.site().equals(second.site())
+                                && !ResponseShapes.describeShape(first)
+                                    .equals(ResponseShapes.describeShape(second))
+                                && doHandlersCommute(first, second, recording)));
+  }
+
+  private static boolean doHandlersCommute(Event first, Event second, Recording recording) {
+    List<Event> others = streamHandlerEvents(second, recording).toList();
+    return streamHandlerEvents(first, recording)
+        .allMatch(event -> others.stream().allMatch(other -> Commutativity.commute(event, other)));
+  }
+
+  private static Stream<Event> streamHandlerEvents(Event entry, Recording recording) {
+    return recording.getTrace(entry.position().traceId()).events().stream()
+        .filter(event -> event.getPath().isInside(entry.getPath().getParent()));
   }
 
   /** The owner says that the value of {@code key} matters, whatever its commands look like. */

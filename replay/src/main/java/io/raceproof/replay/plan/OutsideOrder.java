@@ -41,9 +41,9 @@ public final class OutsideOrder {
   }
 
   /**
-   * Returns the order without the edges that the clocks' readings contradict, and that only their
-   * uncertainty or a write in flight allows. A proof must keep those edges, but a refutation must
-   * not rest on them.
+   * Returns the order without the edges that only the clocks' uncertainty or a write in flight
+   * allows, unless the clocks' readings support them and, for a request's start, the values read. A
+   * proof must keep those edges, but a refutation must not rest on them.
    */
   public static OutsideOrder ofLikelyEdges(ReplayPlan plan) {
     return new OutsideOrder(plan, /* keepsUnlikelyEdges= */ false);
@@ -219,12 +219,27 @@ public final class OutsideOrder {
             ? output.position().endMicros()
             : getOutputMicros(output);
     if (!isOutput(output)
-        || (!keepsUnlikelyEdges && inputMicros < (reply ? getOutputMicros(output) : doneMicros))
+        || (!keepsUnlikelyEdges
+            && (reply
+                ? inputMicros < getOutputMicros(output)
+                : !isLikelyBefore(doneMicros, output, inputMicros, cause, input)))
         || Events.isCertainlyBefore(inputMicros, cause, getOutputMicros(output), output)) {
       return Optional.empty();
     }
     return Optional.of(
         new Edge(sender, output, Events.isCertainlyBefore(doneMicros, output, inputMicros, cause)));
+  }
+
+  /**
+   * Within their uncertainty, the clocks' readings order an output and a request's start only if
+   * the values read agree.
+   */
+  private boolean isLikelyBefore(
+      long outputMicros, Event output, long inputMicros, Event cause, Event input) {
+    return Events.isCertainlyBefore(outputMicros, output, inputMicros, cause)
+        || (outputMicros <= inputMicros
+            && (cause.getUncertaintyMicros(output) == 0
+                || plan.recording().followsByValues(input, output)));
   }
 
   /** Whoever supplies the element of a blocking read decides when its actor goes on. */

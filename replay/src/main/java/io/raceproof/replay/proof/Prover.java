@@ -386,7 +386,7 @@ public final class Prover {
             plan.contested(), plan.eventsByActor().get(0), plan.eventsByActor().get(1));
   }
 
-  /** Whether the pair is harmless only in an order that the clocks' readings contradict. */
+  /** Whether the pair is harmless only in an order that the recording does not show. */
   private boolean needsUnlikelyOrder(
       ReplayPlan plan, Exploration.Options options, Verdict verdict) {
     OutsideOrder likely = OutsideOrder.ofLikelyEdges(plan);

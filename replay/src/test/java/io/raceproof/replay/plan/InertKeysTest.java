@@ -68,6 +68,26 @@ class InertKeysTest {
         .isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource({"granted, true", "exhausted, false"})
+  void keepsACounterThatMayDecideACalleesResponse(String secondReply, boolean inert) {
+    Recording recording =
+        new Recording(
+            List.of(buildQuotaCall(1, "granted").build(), buildQuotaCall(2, secondReply).build()));
+
+    assertThat(
+            new InertKeys(recording, recording.streamEvents().toList(), Declarations.NONE)
+                .contains(KEY))
+        .isEqualTo(inert);
+  }
+
+  private static TraceBuilder buildQuotaCall(long traceId, String reply) {
+    return new TraceBuilder(traceId, START_MICROS, START_MICROS + 100)
+        .addCall(START_MICROS + 1, START_MICROS + 9, "/quota", reply)
+        .addCallee(
+            "quotas", buildTrace(traceId, "INCR key -> " + traceId).setExchange("/quota", reply));
+  }
+
   @Test
   void keepsATimeStampThatAnInvariantCovers() {
     Declarations declarations =

@@ -104,6 +104,20 @@ class OutsideOrderTest {
   }
 
   @Test
+  void orderWithinTheClocksUncertaintyIsUnlikelyUnlessAValueShowsIt() {
+    ReplayPlan plan =
+        TraceBuilder.planPair(
+            new TraceBuilder(1, 100, 202).addAccess(200, AccessType.APPEND, "orders", 2),
+            new TraceBuilder(2, 204, 900)
+                .addAccess(205, AccessType.READ, "orders", 77)
+                .addAccess(400, AccessType.DELETE, "orders", 0),
+            Declarations.NONE);
+
+    assertThat(listStartEdges(plan)).extracting(OutsideOrder.Edge::certain).containsOnly(false);
+    assertThat(OutsideOrder.ofLikelyEdges(plan).isEmpty()).isTrue();
+  }
+
+  @Test
   void orderAfterAWriteIsUnlikelyIfTheRequestStartedBeforeItsReply() {
     ReplayPlan plan =
         TraceBuilder.planPair(

@@ -7,12 +7,15 @@ import io.raceproof.oracle.outcome.Messages;
 import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.oracle.outcome.OutsideCall;
 import io.raceproof.oracle.outcome.StepAccess;
+import io.raceproof.oracle.outcome.Tokens;
 import io.raceproof.protocol.run.RunStep;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * Finds an outside resource that two actors replace in another order than their stores show. Calls
@@ -22,6 +25,9 @@ import java.util.Set;
  * @param raw the comparison with nothing masked
  */
 record ReversedReplacements(Comparison raw) {
+  /** A word of letters and digits is an id, and no computed value. */
+  private static final Pattern MIXED_WORD = Pattern.compile("(?=.*\\d).*\\p{L}.*");
+
   /** The third party may order the calls by a version, which no run shows. */
   Optional<Judgment> findDoubt() {
     return OutsideCall.selectAccepted(raw.getSuspect().getCalls()).stream()
@@ -43,8 +49,9 @@ record ReversedReplacements(Comparison raw) {
   }
 
   /**
-   * Whether {@code call} gives a third party a value that its actor stored and another replaced. A
-   * declared effect accumulates, and a watched callee's own accesses show what it replaces.
+   * Whether {@code call} gives a third party a value that its actor stored and another replaced, or
+   * one that it may have computed from that. A declared effect accumulates, and a watched callee's
+   * own accesses show what it replaces.
    */
   private boolean sendsReplacedValue(OutsideCall call) {
     if (call.effect() != null || call.getActor() == RunStep.SHARED_ACTOR) {
@@ -64,9 +71,31 @@ record ReversedReplacements(Comparison raw) {
                 cell -> {
                   Set<String> replaced = new HashSet<>(alone.collectWords(cell));
                   replaced.removeAll(suspect.collectWords(cell));
-                  return !Collections.disjoint(replaced, call.collectArgumentWords());
+                  return !Collections.disjoint(replaced, call.collectArgumentWords())
+                      || (!replaced.isEmpty() && sendsComputedValue(call));
                 })
         && !raw.getLaboratory().hasWatchedCallee(call.getEvent());
+  }
+
+  /**
+   * Whether {@code call} differs from the other actors' in a word that its request does not have.
+   */
+  private boolean sendsComputedValue(OutsideCall call) {
+    Set<String> words = new HashSet<>(call.collectArgumentWords());
+    words.removeAll(raw.getInputs().collectOwnWords(call.getActor()));
+    listCalls(raw.getSuspect(), call.getAddress()).stream()
+        .filter(other -> other.getActor() != call.getActor())
+        .forEach(other -> words.removeAll(other.collectArgumentWords()));
+    words.removeIf(MIXED_WORD.asMatchPredicate());
+    // A generated id or a time is in no masked cell.
+    return !words.isEmpty() && !Collections.disjoint(words, collectMaskedWords(call.getAddress()));
+  }
+
+  private Set<String> collectMaskedWords(String address) {
+    Observation masked = maskRun(raw.getSuspect());
+    return Tokens.collectWords(
+        listCalls(masked, address).stream()
+            .map(call -> Objects.toString(masked.getCell(call).element(), "")));
   }
 
   private boolean isReversed(String address) {

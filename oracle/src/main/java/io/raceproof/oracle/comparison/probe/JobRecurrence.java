@@ -39,8 +39,8 @@ record JobRecurrence(Comparison comparison) {
   }
 
   /**
-   * Whether a stub names the entity to the job, and a call may change that stub's state. A stub
-   * would name it again in any number of runs.
+   * Whether a stub names the entity to the job. A stub would name it again in any number of runs,
+   * but its service may not.
    */
   private boolean mayConsumeRemoteItem(Observation run, Cell cell) {
     Set<String> ids = comparison.getInputs().collectIds(comparison.findConcreteKey(cell));
@@ -49,16 +49,6 @@ record JobRecurrence(Comparison comparison) {
             step ->
                 step.event().kind() == EventKind.CALL && step.execution() != RunStep.Execution.LIVE)
         .map(RunStep::event)
-        .filter(
-            call ->
-                run.getCalls().stream()
-                    .anyMatch(
-                        unsafe ->
-                            unsafe
-                                .getEvent()
-                                .operation()
-                                .target()
-                                .equals(call.operation().target())))
         .filter(
             call ->
                 Collections.disjoint(ids, Tokens.collectWords(call.operation().request().toUtf8())))
