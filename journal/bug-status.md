@@ -55,15 +55,15 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | F17 | A replay can reverse two writes that an outside relay ordered | Open | None | Did not recur on one machine |
 | F18 | A value that a process caches at its start is not masked as noise | Open | None | Did not recur in one run |
 | F19 | A leader that resumes after a pause posts a report again under another delivery id | Fixed | `AnnouncementsTest` | [one-flag-for-all-receivers](bugs/one-flag-for-all-receivers.md) |
-| C1 | A race or a wrong fix is cleared if its threshold is in SQL, a script or a library | Open | None | |
-| C2 | A slice clears a race with a deciding counter as a stub | Open | None | Fixed if production showed an anomaly on a coupled key (`SliceSearchTest`, [slice-clears-what-it-omits](bugs/slice-clears-what-it-omits.md)). Remains otherwise |
-| C3 | Clock uncertainty lets a harmless occurrence refute a race | Open | `open/saturated-cpus` | [uncertain-overlap](bugs/uncertain-overlap.md) |
+| C1 | A race or a wrong fix is cleared if its threshold is in SQL, a script or a library | Open | None | [milestone-in-a-statement](bugs/milestone-in-a-statement.md). Fixed for a number in a statement or script (`ThresholdSearchIT`) |
+| C2 | A slice clears a race with a deciding counter as a stub | Open | None | Fixed if production showed an anomaly on a coupled key, or the counter's callee answered the requests differently (`SliceSearchTest`, `InertKeysTest`, [slice-clears-what-it-omits](bugs/slice-clears-what-it-omits.md)) |
+| C3 | Clock uncertainty lets a harmless occurrence refute a race | Open | None | [uncertain-overlap](bugs/uncertain-overlap.md). Fixed for a request's start (`OutsideOrderTest`). A stub's reply remains |
 | C4 | Behind a backlog, a race that only a new caller makes harmful is `shed` | Open | None | Its signature is now `incomplete` instead of `refuted` (`UntestedClassTest`, [refuted-with-untested-classes](bugs/refuted-with-untested-classes.md)). The race is still not replayed |
 | C5 | A race is `refuted` if it needs a schedule that the search omits | Open | None | [further-actors](bugs/further-actors.md) |
-| C6 | A wrong fix is `fixed` if library code tests the Redis value that turns it off | Open | `multivalue` and `entityhash` of `cases/verdicts` | [kill-switch](bugs/kill-switch.md) |
+| C6 | A wrong fix is `fixed` if library code tests the Redis value that turns it off | Open | `entityhash` of `cases/verdicts` | [kill-switch](bugs/kill-switch.md). Fixed for a lookup in a list (`DecidingValuesTest`) |
 | C7 | A wrong fix is `fixed` if its lock's name is a digest of a per-instance setting | Open | None | |
-| C8 | Reversed `POST` calls to a third party are `refuted` if they carry a computed value | Open | None | [reversed-calls](bugs/reversed-calls.md) |
-| C9 | A race with a webhook is `refuted` if no id shows the webhook's cause | Open | None | |
+| C8 | Reversed `POST` calls to a third party are `refuted` if they carry a computed value | Fixed | `ReversedReplacementTest` | [reversed-calls](bugs/reversed-calls.md) |
+| C9 | A race with a webhook is `refuted` if no id shows the webhook's cause | Open | None | [expected-order](bugs/expected-order.md). Fixed for an allocated id, and for a record that does not exist yet (`IssueOrderIT`) |
 | C10 | A race whose read and write are separate requests behind a hop that drops the context is `refuted` | Open | None | |
 | C11 | A candidate is judged without a silent second consumer, or a branch that has left the log | Open | None | |
 | C12 | A decision also covers keys and fields that differ in a word of the request | Open | `ProofsTest` (`word-as-only-id`) | [word-id-in-a-decision](bugs/word-id-in-a-decision.md). Fixed for keys with another id (`ProofsTest`) |
@@ -221,7 +221,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | peak-1 | At full size, the first candidates stall the leader and all detection | Fixed | `LeaderLoadTest`, `SlowLeaderTest`, `HeartbeatTimeoutTest` | [leader-collapse](bugs/leader-collapse.md). At full size the leader kept its role, and windows were decided. peak-7 and peak-8 remain |
 | peak-2 | `status` is silent or wrong while no window is decided | Fixed | `LeaderLoadTest` | [status-silent-on-stalled-windows](bugs/status-silent-on-stalled-windows.md) |
 | peak-3 | Collectors are admitted several times at a start | Fixed | `LeaderLoadTest` | [collector-added-repeatedly](bugs/collector-added-repeatedly.md). The cause was read from the code |
-| speedups-1 | A rerun clears a wrong fix that fails only on a cache miss | Fixed | `LazyLoadsTest` | [lazy-load-cleared-a-wrong-fix](bugs/lazy-load-cleared-a-wrong-fix.md) |
+| speedups-1 | A rerun clears a wrong fix that fails only on a cache miss | Fixed | `RerunIT`, `LazyLoadsTest`, `finds/slices/lazy-lock`, `finds/slices/cold-lock` | [lazy-load-cleared-a-wrong-fix](bugs/lazy-load-cleared-a-wrong-fix.md) |
 | peak-4 | Emitters try a lost zone's collectors in turn, and are late for a minute | Fixed | `ZoneTest`, `CollectorRotationTest`, `SocketTransportTest` | [emitters-walked](bugs/emitters-walked-through-a-lost-zone.md) |
 | peak-5 | A collector that died long ago blocks replays at the next failure | Fixed | `ReplacedCollectorTest` | [replaced-collector](bugs/replaced-collector-blocked-replays.md) |
 | peak-6 | A replay that starts 32 processes can fail in a sort | Fixed | None | [sort-by-a-changing-key](bugs/sort-by-a-changing-key.md) |
@@ -330,10 +330,10 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | rollout-14 | The image cache exceeds `--image-cache-mib` | Fixed | `ImageCacheTest`, `finds/rollout/interrupted-pull`, `finds/rollout/pull-burst` | [image-cache-over-its-limit](bugs/image-cache-over-its-limit.md) |
 | rollout-15 | Of a pull secret's logins for one host, only the first is used | Fixed | `RegistryRepositoryTest`, `finds/rollout/scoped-logins` | [scoped-registry-logins](bugs/scoped-registry-logins.md) |
 | incidents-1 | A correct cache of a third party's id is reported as an oversell | Fixed | `RefusalByBranchTest`, `finds/incidents/s96` | [refusal-guessed-from-text](bugs/refusal-guessed-from-text.md) |
-| incidents-2 | A charge without an order, after an unawaited write, is `refuted` | Open | `open/incidents/r47` | |
-| incidents-3 | A logout by two concurrent token refreshes is `refuted` | Open | None; `finds/incidents/r48` passes | An anomaly for the statuses 401, 403, 404 and 410 (`ShownHarmTest`, [spurious-rejection](bugs/spurious-rejection.md)). Still cleared with any other |
-| incidents-4 | A poller with a cursor skips an outbox row, and is `refuted` | Open | None | |
-| incidents-5 | A payment webhook that overtakes its order's commit is `refuted`, as in C9 | Open | None | |
+| incidents-2 | A charge without an order, after an unawaited write, is `refuted` | Fixed | `IssueOrderIT`, `finds/incidents/r47` | [expected-order](bugs/expected-order.md) |
+| incidents-3 | A logout by two concurrent token refreshes is `refuted` | Fixed | `ShownHarmTest`, `finds/incidents/r48` | [spurious-rejection](bugs/spurious-rejection.md) |
+| incidents-4 | A poller with a cursor skips an outbox row, and is `refuted` | Fixed | `IssueOrderIT` | [expected-order](bugs/expected-order.md) |
+| incidents-5 | A payment webhook that overtakes its order's commit is `refuted`, as in C9 | Fixed | `IssueOrderIT` | [expected-order](bugs/expected-order.md) |
 | incidents-6 | An overdraft by two Kafka consumers is only an anomaly, as in U4 | Open | None; the flow `r52` of `cases/finds/incidents` shows it, but that harness accepts an anomaly | |
 | newcomer-1 | Behind a gateway, one decision silences other endpoints' reports | Fixed | `ProofEndpointsTest`, `finds/newcomer/gateway-decision` | [gateway-outcome](bugs/gateway-outcome.md) |
 | newcomer-2 | An invariant is checked against an invented counter value | Fixed | `UnknownInputTest`, `finds/newcomer/counter-invariant` | [placeholder-counter](bugs/placeholder-counter.md) |
@@ -422,10 +422,10 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | fixes-19 | Of one class's duplicates within a minute, only the last is replayed | Open | None | [backoff-after-refunds](bugs/backoff-after-refunds.md) |
 | fixes-20 | A reader that cannot run in the sandbox is assumed to repair nothing | Open | None | [failed-experiment-means-no](bugs/failed-experiment-means-no.md) |
 | fixes-21 | An unprobed Redis key counts as persistent if only another service sets its expiry | Open | None | [failed-experiment-means-no](bugs/failed-experiment-means-no.md) |
-| fixes-22 | A job whose work list comes from a stub is trusted to repair again | Open | None | [repair-that-never-happens](bugs/repair-that-never-happens.md) |
+| fixes-22 | A job whose work list comes from a stub is trusted to repair again | Fixed | `ShownHarmTest` | [repair-that-never-happens](bugs/repair-that-never-happens.md) |
 | fixes-23 | An invariant on a counter that no request reads is `inconclusive` | Open | None | [placeholder-counter](bugs/placeholder-counter.md) |
 | fixes-24 | A rerun misses a test of a minimized word by a library or a large map | Open | None | [token-guesses](token-guesses.md). Fixed for a prefix, a suffix and a regular expression's literals (`RerunIT`) |
-| fixes-25 | An idempotency key that holds the month or a local day counts as a fix | Open | None | [shared-clock-and-pod-name](bugs/shared-clock-and-pod-name.md). Fixed for the hour and the UTC day (`RerunIT`) |
+| fixes-25 | An idempotency key that holds the month or a local day counts as a fix | Fixed | `RerunIT` | [shared-clock-and-pod-name](bugs/shared-clock-and-pod-name.md) |
 | fixes-26 | A rerun misjudges a fix if a custom Kafka partitioner ignores keys | Open | None | [rerun-on-another-build](bugs/rerun-on-another-build.md) |
 | fixes-27 | A report reruns only one occurrence of each variant | Open | None | [first-proof-is-kept](bugs/first-proof-is-kept.md) |
 | fixes-28 | The rerun of an older bundle without its callers misses a check that moves into them | Open | None | [rerun-of-a-slice](bugs/rerun-of-a-slice.md) |
@@ -433,7 +433,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | fixes-30 | Copied headers that reach different processes, or an older agent, still split a trace | Open | None | [hop-forwards-all-headers](bugs/hop-forwards-all-headers.md) |
 | fixes-31 | A lagging consumer is not awaited if it has never had a message, is a second group, or has a channel with an id | Open | None | [lagging-consumer](bugs/lagging-consumer.md) |
 | fixes-32 | A redelivery after a crash or rebalance, and a plain loop's retry from memory, are not seen | Open | None | [ignored-redelivery](bugs/ignored-redelivery.md) |
-| fixes-33 | A candidate does not wait for a timer that has not fired, or a queue that no worker has polled | Open | None | [background-work-counted-as-finished](bugs/background-work-counted-as-finished.md) |
+| fixes-33 | A candidate does not wait for a timer that has not fired, or a queue that no worker has polled | Open | None | [background-work-counted-as-finished](bugs/background-work-counted-as-finished.md). A timer no longer clears a race (`OutsideWorkIT`) |
 | fixes-34 | A repair by a stored routine or `COPY` is not seen | Open | None | [unrecorded-repair-jobs](bugs/unrecorded-repair-jobs.md) |
 | fixes-35 | With the validation, a real oversell at depth 30 has no report 130 s after the traffic | Fixed | `SequenceSearchTest` | [deep-oversell-unreported-at-timeout](bugs/deep-oversell-unreported-at-timeout.md) |
 | fixes-36 | After the fix of proofs-13, no oversell was proven on a Redis client's event loop | Fixed | `RedisSafetyIT.commandOfAnEventLoopHasTheTtlOfItsKey`, `ReactiveReplayIT` | [event-loop-ttl](bugs/event-loop-ttl.md) |
@@ -474,8 +474,8 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | frameworks-12 | A double charge in a parallel stream is `inconclusive` | Fixed | `RunLogTest`, `finds/frameworks/parallel-stream` | [parallel-calls-of-one-site](bugs/parallel-calls-of-one-site.md) |
 | frameworks-13 | A secret in a key of Spring's Redis cache stays in clear | Fixed | `KeyNamesTest`, `finds/frameworks/cache-key` | [cache-key-with-two-colons](bugs/cache-key-with-two-colons.md) |
 | frameworks-14 | The row in PostgreSQL's error stays in clear in a response | Fixed | `FailClosedTest` | [failing-row-in-a-response](bugs/failing-row-in-a-response.md) |
-| frameworks-15 | A double charge that a map hands to a job is refuted | Open | `open/frameworks/pending-map` | [work-outside-the-trace](bugs/work-outside-the-trace.md) |
-| frameworks-16 | A short lease whose end a PostgreSQL routine or view tests by `now()` is `fixed` | Open | `open/frameworks/routine-lease` | [database-clock-stands-still](bugs/database-clock-stands-still.md) |
+| frameworks-15 | A double charge that a map hands to a job is refuted | Fixed | `OutsideWorkIT`, `finds/frameworks/pending-map` | [work-outside-the-trace](bugs/work-outside-the-trace.md) |
+| frameworks-16 | A short lease whose end a PostgreSQL routine or view tests by `now()` is `fixed` | Fixed | `OutsideWorkIT`, `finds/frameworks/routine-lease` | [database-clock-stands-still](bugs/database-clock-stands-still.md) |
 | overload-1 | An inconclusive recheck leaves a refunded duplicate a report | Fixed | `RecheckTest`, `finds/history/paused-recheck` | [refund-search-comes-too-late](bugs/refund-search-comes-too-late.md) |
 | overload-3 | After a controller outage of over two minutes, its double charges are only anomalies | Fixed | `RetentionTest`, `finds/history/controller-outage` | [refund-search-comes-too-late](bugs/refund-search-comes-too-late.md) |
 | upgrades-7 | A double charge that waits 105 s in the queue before the switch to format 5 is only an anomaly | No possible fix | `open/operator/charge-queued-in-upgrade` | [refund-search-comes-too-late](bugs/refund-search-comes-too-late.md) |
