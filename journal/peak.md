@@ -204,3 +204,10 @@ The run was ended early, so a slow and a destroyed collector were not tried on l
 Three bugs of this run, and three in the run before, were anomalies because production's record "does not show" one order of the proof. For one double charge, two occurrences gave that, and one was the audited first harm.
 The guess was clock error. With 4 ms added to each process's uncertainty and up to 1.5 ms to its offset, on one machine, 16 of 16 shallow bugs were still reported, and 7 of 7 deep proofs were witnessed.
 That test had almost no background traffic, so the busy shared keys of real checkouts are the next suspect. No bundle was exported.
+
+## Unwitnessed proofs on separate machines
+
+### Question, written before the run
+
+Why does production's record not show the order of some deep proofs? On one machine, 10 of 10 deep bugs were reported even with 25 ms added to each process's uncertainty, so that is not the cause.
+What remains needs separate machines: real clock offsets, network latency to the stores, and instances on different hosts. Six fleet machines and three sandbox machines suffice, and the anomalies' bundles are the result.
