@@ -49,10 +49,17 @@ final class ProcessWarmUp {
   /** One operation of a process, or its reply to a request. */
   private record Behavior(Origin origin, EventKind kind, Site site, Map<String, String> reply) {}
 
-  /** Runs {@code schedule}, which should take production's paths, after the warm-up. */
-  RunResult executeFirstRun(RunContext context, Runner runner, Schedule schedule)
+  /**
+   * Runs {@code schedule}, which should take production's paths, after the warm-up of all processes
+   * except {@code coldOrigins}.
+   */
+  RunResult executeFirstRun(
+      RunContext context, Runner runner, Schedule schedule, Set<Origin> coldOrigins)
       throws IOException {
-    List<Event> entries = selectEntries(context);
+    List<Event> entries =
+        selectEntries(context).stream()
+            .filter(entry -> !coldOrigins.contains(entry.origin()))
+            .toList();
     if (entries.size() < MIN_PROCESS_COUNT && unrepeated.isEmpty()) {
       return runner.execute(schedule);
     }

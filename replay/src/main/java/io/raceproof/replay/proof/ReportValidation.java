@@ -4,6 +4,7 @@ import io.raceproof.oracle.Judgment;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.KeyPattern;
+import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.finding.Certificate;
 import io.raceproof.protocol.finding.Diagnosis;
 import io.raceproof.protocol.finding.Proof;
@@ -137,9 +138,10 @@ record ReportValidation(
                 .filter(step -> isOrderRelevant(step.event(), context.plan()))
                 .toList(),
             race.schedule().actorOrder());
+    Set<Origin> claimHolders = collectClaimHolders(context.plan());
     RunResult harmful =
-        reuse == ProcessReuse.WARM && !mayHoldClaim()
-            ? warmUp.executeFirstRun(context, runner, schedule)
+        reuse == ProcessReuse.WARM
+            ? warmUp.executeFirstRun(context, runner, schedule, claimHolders)
             : runner.execute(schedule);
     requireNoDoubt(harmful);
     ReproducedRace whole =
@@ -151,7 +153,7 @@ record ReportValidation(
       requireNoDoubt(references.addRun(order, orders));
     }
     if (reuse == ProcessReuse.WARM) {
-      checkMemory(context, runner, references, whole);
+      checkMemory(context, runner, references, whole, claimHolders);
     }
     Judgment judgment = judgeHarmfulRun(context, references, whole);
     return harmful.feasible() && repeatsProof(judgment)
@@ -211,9 +213,12 @@ record ReportValidation(
             : !plan.accessesOnlyInertKeys(operation));
   }
 
-  /** A service whose stub told the actors apart may have granted a claim in memory. */
-  private boolean mayHoldClaim() {
-    return new DivergentReplies(race.plan(), race.result()).findRoute().isPresent();
+  /** A process behind a stub that told the actors apart may have granted a claim in memory. */
+  private Set<Origin> collectClaimHolders(ReplayPlan whole) {
+    return new DivergentReplies(race.plan(), race.result())
+        .collectOrigins().stream()
+            .filter(whole.liveSet().getOrigins()::contains)
+            .collect(Collectors.toSet());
   }
 
   /**
@@ -222,15 +227,18 @@ record ReportValidation(
    * together make the added decisions of the harmful run, each has recurred already.
    */
   private void checkMemory(
-      RunContext context, Runner runner, ReferenceRuns references, ReproducedRace whole)
+      RunContext context,
+      Runner runner,
+      ReferenceRuns references,
+      ReproducedRace whole,
+      Set<Origin> claimHolders)
       throws IOException {
     RunDecisions decisions = new RunDecisions(whole.plan());
     Map<Schedule, RunResult> originals = new LinkedHashMap<>();
     for (List<Integer> order : references.listFullOrders(context.plan())) {
       originals.put(Schedule.ofReference(order), references.getResult(order));
     }
-    boolean mayHoldClaim = mayHoldClaim();
-    if (!mayHoldClaim) {
+    if (claimHolders.isEmpty()) {
       List<Run> sliced = new ArrayList<>(getCertificate().references());
       sliced.add(race.result().run());
       if (decisions
@@ -241,8 +249,8 @@ record ReportValidation(
       originals.put(whole.schedule(), whole.result());
     }
     for (Map.Entry<Schedule, RunResult> original : originals.entrySet()) {
-      if (mayHoldClaim) {
-        context.testbed().restartProcesses();
+      if (!claimHolders.isEmpty()) {
+        context.testbed().restartProcesses(claimHolders);
       }
       RunResult repetition = runner.execute(original.getKey());
       if (!decisions.areEqual(repetition.run(), original.getValue().run())) {

@@ -5,10 +5,12 @@ import io.raceproof.oracle.outcome.Tokens;
 import io.raceproof.protocol.config.Dependency;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.gate.Comparison;
 import io.raceproof.protocol.run.RunStep;
 import io.raceproof.replay.plan.Events;
 import io.raceproof.replay.plan.HttpFields;
+import io.raceproof.replay.plan.Recording;
 import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.plan.ResponseShapes;
 import io.raceproof.replay.schedule.ComparedValues;
@@ -42,11 +44,41 @@ public record DivergentReplies(ReplayPlan plan, RunResult result) {
 
   /** Returns the route of such a stub. */
   public Optional<String> findRoute() {
+    return streamDivergentCalls().map(Events::describeRoute).findFirst();
+  }
+
+  /** Collects the processes that served the recorded calls of all such stubs, at any depth. */
+  public Set<Origin> collectOrigins() {
+    List<Event> divergentCalls = streamDivergentCalls().toList();
+    return plan.recording()
+        .streamEvents()
+        .filter(event -> event.kind() == EventKind.CALL && Events.isHttpExchange(event))
+        .filter(call -> divergentCalls.stream().anyMatch(other -> haveSameCallee(call, other)))
+        .flatMap(this::streamCausedEvents)
+        .map(Event::origin)
+        .collect(Collectors.toSet());
+  }
+
+  /** A callee may wait for the consumer of its message. */
+  private Stream<Event> streamCausedEvents(Event call) {
+    Recording recording = plan.recording();
+    return recording.getTrace(call.position().traceId()).events().stream()
+        .filter(event -> !event.equals(call) && event.getPath().isInside(call.getPath()))
+        .flatMap(
+            event ->
+                Stream.concat(
+                    Stream.of(event),
+                    recording.listDeliveries(event).stream()
+                        .flatMap(
+                            root ->
+                                recording.getTrace(root.position().traceId()).events().stream())));
+  }
+
+  private Stream<Event> streamDivergentCalls() {
     List<RunStep> calls = listStatefulCalls();
     return calls.stream()
         .filter(call -> plan.listActors().stream().anyMatch(actor -> diverges(call, actor, calls)))
-        .map(call -> Events.describeRoute(call.event()))
-        .findFirst();
+        .map(RunStep::event);
   }
 
   /** The order of the actors can matter only to a host whose state one of them may change. */
@@ -90,9 +122,10 @@ public record DivergentReplies(ReplayPlan plan, RunResult result) {
   }
 
   private boolean haveSameDecision(Event first, Event second) {
-    Set<String> firstWords = Tokens.collectWords(HttpFields.parseRequest(first).values().stream());
-    Set<String> secondWords =
-        Tokens.collectWords(HttpFields.parseRequest(second).values().stream());
+    Map<String, String> firstRequest = HttpFields.parseRequest(first);
+    Map<String, String> secondRequest = HttpFields.parseRequest(second);
+    Set<String> firstWords = Tokens.collectWords(firstRequest.values().stream());
+    Set<String> secondWords = Tokens.collectWords(secondRequest.values().stream());
     Predicate<String> isEcho = word -> firstWords.contains(word) != secondWords.contains(word);
     Map<String, String> firstFields = ResponseShapes.describeResponse(first);
     Map<String, String> secondFields = ResponseShapes.describeResponse(second);
@@ -103,7 +136,13 @@ public record DivergentReplies(ReplayPlan plan, RunResult result) {
                 name -> {
                   String value = firstFields.getOrDefault(name, "");
                   String other = secondFields.getOrDefault(name, "");
-                  return listWords(value, isEcho).equals(listWords(other, isEcho))
+                  boolean echoesField =
+                      firstRequest.keySet().stream()
+                          .anyMatch(
+                              field ->
+                                  value.equals(firstRequest.get(field))
+                                      && other.equals(secondRequest.get(field)));
+                  return (echoesField || listWords(value, isEcho).equals(listWords(other, isEcho)))
                       && !takeDifferentBranches(value, other);
                 });
   }

@@ -29,6 +29,8 @@ class DivergentRepliesTest {
         "{'granted':true}                  | {'granted':true}                  | false",
         "{'id':'ch_3MmlLrLkdIwHu7ix'}      | {'id':'ch_QwErTyUiOpAsDfGh'}      | false",
         "{'user':'ann','note':'for ann'}   | {'user':'bob','note':'for bob'}   | false",
+        "{'tags':'gift bulky'}             | {'tags':'bulky gift gift'}        | false",
+        "{'tags':'gift bulky'}             | {'tags':'gift'}                   | true",
         "{'at':'2027-01-10T08:00:01Z'}     | {'at':'2027-01-10T08:00:02Z'}     | false"
       })
   void onlyAnotherDecisionCounts(String firstReply, String secondReply, boolean expected) {
@@ -70,8 +72,8 @@ class DivergentRepliesTest {
       String firstReply, String secondReply, List<Comparison> comparisons) {
     ReplayPlan plan =
         TraceBuilder.planPair(
-            createRequest(1, "ann", firstReply),
-            createRequest(2, "bob", secondReply),
+            createRequest(1, "user=ann&tags=gift+bulky", firstReply),
+            createRequest(2, "user=bob&tags=bulky+gift+gift", secondReply),
             Declarations.NONE);
     Run serial = TraceBuilder.createSerialRun(plan);
     List<RunStep> steps =
@@ -102,9 +104,9 @@ class DivergentRepliesTest {
     return new DivergentReplies(plan, result).findRoute();
   }
 
-  private static TraceBuilder createRequest(long traceId, String user, String reply) {
+  private static TraceBuilder createRequest(long traceId, String query, String reply) {
     return new TraceBuilder(traceId, 100, 140)
-        .addCall(110, 120, "/claims?user=" + user, reply.replace('\'', '"'))
+        .addCall(110, 120, "/claims?" + query, reply.replace('\'', '"'))
         .addAccess(130, AccessType.WRITE, "stock", traceId);
   }
 }
