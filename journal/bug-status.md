@@ -228,7 +228,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | peak-7 | A leader with one core admits 10 candidates per second, and bugs wait minutes | Open | `bin/scale` | Anomalies now have their own quota and retries ([anomaly-waited](bugs/anomaly-waited-behind-harmless-retries.md), `LeaderLoadTest`). The rate remains |
 | peak-8 | After a short stall, a saturated leader spends 90 s on TLS handshakes | Open | `bin/scale` | [The fourth peak](peak.md#the-fourth-peak) |
 | peak-9 | A zone's loss and its return make the fleet sample on idle collectors | Open | `bin/scale` | [The fourth peak](peak.md#the-fourth-peak) |
-| peak-10 | On many machines, a real race's proof is not witnessed | Open | `bin/scale` | [Not reproduced on one machine](peak.md#not-explained) |
+| peak-10 | On many machines, a real race's proof is not witnessed | Fixed | `WitnessGateTest`, `OperationOrderTest` | [shared-cache-miss-unwitnesses-a-proof](bugs/shared-cache-miss-unwitnesses-a-proof.md) |
 | leader-1 | peak-1 on one machine | Fixed | `LeaderLoadTest`, `SlowLeaderTest`, `HeartbeatTimeoutTest` | [leader-collapse](bugs/leader-collapse.md) |
 | leader-2 | No alert while slow replies stop all windows | Fixed | `LeaderLoadTest` | [status-silent-on-stalled-windows](bugs/status-silent-on-stalled-windows.md) |
 | limits-1 | A hot row with 200 callers stops ingestion | Fixed | `HotRowTest`, `limits/hot-row` | [hot-row-callers](bugs/hot-row-callers.md) |

@@ -199,11 +199,7 @@ The run was ended early, so a slow and a destroyed collector were not tried on l
   So the profile shows only the stall. The weakness is real: a pause of a few seconds makes each caller open further connections.
 - The fleet was destroyed 16 s into the third wave's races, which therefore have no audit. Two of its bugs were reported all the same, and are not counted.
 
-### Not explained
-
-Three bugs of this run, and three in the run before, were anomalies because production's record "does not show" one order of the proof. For one double charge, two occurrences gave that, and one was the audited first harm.
-The guess was clock error. With 4 ms added to each process's uncertainty and up to 1.5 ms to its offset, on one machine, 16 of 16 shallow bugs were still reported, and 7 of 7 deep proofs were witnessed.
-That test had almost no background traffic, so the busy shared keys of real checkouts are the next suspect. No bundle was exported.
+Three bugs of this run, and three in the run before, were anomalies because production's record "does not show" one order of the proof. No bundle was exported, so that took another run.
 
 ## Unwitnessed proofs on separate machines
 
@@ -211,3 +207,9 @@ That test had almost no background traffic, so the busy shared keys of real chec
 
 Why does production's record not show the order of some deep proofs? On one machine, 10 of 10 deep bugs were reported even with 25 ms added to each process's uncertainty, so that is not the cause.
 What remains needs separate machines: real clock offsets, network latency to the stores, and instances on different hosts. Six fleet machines and three sandbox machines suffice, and the anomalies' bundles are the result.
+
+### Answer
+
+[Two requests had missed the same cache](bugs/shared-cache-miss-unwitnesses-a-proof.md), and a near miss was replayed before the harmful occurrence. The uncertainty was 4 to 6 ms per process. The run took 13 core-hours.
+
+Its 24 slots on 32 cores reported only 6 of 24 bugs within nine minutes. The overloaded fleet's consumers lagged by a minute, so all candidates arrived late and together, and [validations restarted every process](bugs/validation-restarts-every-process.md).

@@ -88,8 +88,8 @@ final class CycleWitness {
     }
     boolean relevant =
         streamContested(conflict).anyMatch(resource -> blamedKeys.contains(resource.key()))
-            || feedsMarkedStep(conflict.earlier)
-            || feedsMarkedStep(conflict.later);
+            || Stream.of(conflict.earlier, conflict.later)
+                .anyMatch(index -> feedsMarkedStep(index) && !recorded.hasRecordedInput(index));
     return !relevant
         || !recorded.showsOrder(/* earlier= */ conflict.later, /* later= */ conflict.earlier);
   }

@@ -82,6 +82,7 @@ record PathWitness(Production production, Certificate certificate, RecordedRun r
 
   /** A write, call or publish that only production's actor made may have offset the harm. */
   private Stream<String> streamOmittedActions() {
+    Set<String> blamedKeys = Steps.collectBlamedKeys(certificate);
     List<Event> replayed = certificate.suspect().streamEvents().toList();
     return production.selectTraces(certificate.suspect()).events().stream()
         .filter(Runs::isAction)
@@ -90,6 +91,11 @@ record PathWitness(Production production, Certificate certificate, RecordedRun r
                 action.kind() != EventKind.CALL
                     || !Steps.decodeRequest(action).method().equals("GET"))
         .filter(action -> replayed.stream().noneMatch(event -> Steps.haveSameSite(event, action)))
+        .filter(
+            action ->
+                Steps.streamResources(action, AccessType::isWrite)
+                        .anyMatch(resource -> blamedKeys.contains(resource.key()))
+                    || !recorded.isSavedFill(action))
         .filter(
             action ->
                 production.findEnclosingEntry(action).stream()

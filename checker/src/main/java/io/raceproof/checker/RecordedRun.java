@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Pairs each step of a suspect run with the recorded event that it repeats, and tells in which
@@ -144,6 +145,47 @@ final class RecordedRun {
         .get(index)
         .filter(event -> haveSameResult(event, getEvent(index)))
         .isPresent();
+  }
+
+  /** Whether the read at {@code index} gives its actor the values that it had in production. */
+  boolean hasRecordedInput(int index) {
+    return hasRecordedResult(index) || streamSavedFills(index).findAny().isPresent();
+  }
+
+  /** Whether the run lacks the recorded {@code write} because a read already found its value. */
+  boolean isSavedFill(Event write) {
+    return IntStream.range(0, steps.size())
+        .anyMatch(index -> streamSavedFills(index).anyMatch(write::equals));
+  }
+
+  /**
+   * If production's counterpart of the read at {@code index} found nothing, streams its process's
+   * later writes that only stored what the run reads. Two requests that miss one cache entry do so.
+   */
+  private Stream<Event> streamSavedFills(int index) {
+    List<Access> reads = getEvent(index).accesses();
+    return counterparts.get(index).stream()
+        .filter(miss -> listReadValues(miss).equals(List.of(ValueSummary.ABSENT)))
+        .flatMap(
+            miss ->
+                production
+                    .streamTrace(Production.getTraceId(miss))
+                    .filter(write -> write.origin().equals(miss.origin()))
+                    .filter(write -> Production.endsBeforeStart(miss, write)))
+        .filter(write -> !write.accesses().isEmpty() && write.messages().isEmpty())
+        .filter(
+            write ->
+                write.accesses().stream()
+                    .allMatch(
+                        access -> reads.stream().anyMatch(read -> storesResult(access, read))));
+  }
+
+  private static boolean storesResult(Access write, Access read) {
+    return write.type() == AccessType.WRITE
+        && read.type() == AccessType.READ
+        && write.resource().equals(read.resource())
+        && write.after().isKnownEqual(read.before())
+        && !read.before().equals(ValueSummary.ABSENT);
   }
 
   private static boolean haveSameResult(Event first, Event second) {

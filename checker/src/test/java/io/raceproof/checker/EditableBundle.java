@@ -255,6 +255,38 @@ final class EditableBundle {
     return copy;
   }
 
+  /**
+   * Records a command with {@code access} in the trace of the step at {@code index}, {@code
+   * leadMicros} before that step.
+   */
+  ObjectNode addRecordedCommand(int index, int siteId, Access access, long leadMicros) {
+    long startMicros = getRecordedMicros(index, "start_micros") - leadMicros;
+    ObjectNode command = addRecordedCopy(index);
+    command.withObject("/site").put("id", siteId);
+    command.withObject("/position/label").putPOJO("path", StepPath.of(90 + siteId));
+    command
+        .withObject("/position")
+        .put("start_micros", startMicros)
+        .put("end_micros", startMicros + 1);
+    return setAccess(command, access);
+  }
+
+  /** Makes the suspect run start with {@code recorded}, which has {@code access} there. */
+  void prependStep(int actor, ObjectNode recorded, Access access) {
+    ObjectNode step = getObject("suspect/steps/0").deepCopy();
+    step.put("actor_index", actor).put("step_key", "prepended " + recorded.at("/site/id"));
+    step.put("execution", "live").set("event", setAccess(recorded.deepCopy(), access));
+    Map<Integer, ScheduleStep.Mark> marks = new HashMap<>();
+    getCertificate().marks().forEach((index, mark) -> marks.put(index + 1, mark));
+    getArray("suspect/steps").insert(0, step);
+    setClaim("marks", marks);
+  }
+
+  private static ObjectNode setAccess(ObjectNode command, Access access) {
+    command.withObject("/operation").putPOJO("response", Bytes.ofUtf8(access.before().toString()));
+    return command.putPOJO("accesses", List.of(access));
+  }
+
   long getRecordedMicros(int index, String name) {
     return getRecordedEvent(index).get("position").get(name).asLong();
   }

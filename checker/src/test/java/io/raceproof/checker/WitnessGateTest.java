@@ -2,13 +2,20 @@ package io.raceproof.checker;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.Access;
+import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.ValueSummary;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changes what production recorded, and leaves the runs as they are. */
 class WitnessGateTest {
+  private static final Resource CACHE_ENTRY = new Resource("redis://cache/0", "price:1", "");
+
   /** A reads at step 1. B reads at 3, writes at 4 and answers at 6. A writes at 7. */
   private final EditableBundle lostUpdate = new EditableBundle("lost-update");
 
@@ -168,6 +175,36 @@ class WitnessGateTest {
 
     setRecordedValue(3, 50);
     lostUpdate.assertUnwitnessed("had another result in production");
+  }
+
+  /** In production B reads another key before A writes 5 to it, and in the run afterwards. */
+  @ParameterizedTest
+  @CsvSource({"5, , true", "4, , false", ", 5, true", ", 6, false", ", , false"})
+  void acceptsAReversedReadOnlyIfItsActorHadTheSameValue(
+      @Nullable Long recordedResult, @Nullable Long recordedFill, boolean expected) {
+    ObjectNode read = lostUpdate.addRecordedCommand(3, 1, createRead(recordedResult), 3_000_000);
+    ObjectNode write = lostUpdate.addRecordedCommand(1, 2, createWrite(5), 2_000_000);
+    if (recordedFill != null) {
+      lostUpdate.addRecordedCommand(3, 2, createWrite(recordedFill), 1_000_000);
+    }
+    lostUpdate.prependStep(1, read, createRead(5L));
+    lostUpdate.prependStep(0, write, createWrite(5));
+
+    if (expected) {
+      lostUpdate.assertWitnessed();
+    } else {
+      lostUpdate.assertUnwitnessed("does not show actor A's write .* before actor B's command");
+    }
+  }
+
+  private static Access createRead(@Nullable Long result) {
+    ValueSummary value = result == null ? ValueSummary.ABSENT : ValueSummary.ofNumber(result);
+    return new Access(CACHE_ENTRY, AccessType.READ, value, value);
+  }
+
+  private static Access createWrite(long value) {
+    return new Access(
+        CACHE_ENTRY, AccessType.WRITE, ValueSummary.UNKNOWN, ValueSummary.ofNumber(value));
   }
 
   private void setRecordedValue(int readIndex, long value) {

@@ -2,15 +2,18 @@ package io.raceproof.replay.schedule;
 
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventId;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.run.RunStep;
 import io.raceproof.replay.plan.Events;
+import io.raceproof.replay.plan.ReplayPlan;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -55,21 +58,41 @@ final class OperationOrder {
   }
 
   /**
-   * Returns the actor of each of {@code operations}, in the order of their recorded counterparts.
+   * Returns the actor of each of {@code operations}, in the order of their recorded counterparts. A
+   * run takes an actor's parallel branches one at a time, so a slow one can precede an access of
+   * the race that it followed in production. That branch moves forward, and the access keeps its
+   * time.
    */
-  static List<Integer> listProductionTurns(List<RunStep> operations, Counterparts counterparts) {
+  static List<Integer> listProductionTurns(
+      ReplayPlan plan, List<RunStep> operations, Counterparts counterparts) {
     Map<Resource, List<Write>> writes =
         operations.stream()
             .flatMap(step -> counterparts.findRecorded(step.stepKey()).stream())
             .flatMap(event -> event.accesses().stream().map(access -> new Write(event, access)))
             .filter(write -> write.access.type().isWrite())
             .collect(Collectors.groupingBy(write -> write.access.resource()));
-    return sortByTime(
-            operations,
-            step ->
-                counterparts
-                    .findRecorded(step.stepKey())
-                    .map(recorded -> estimateMicros(recorded, writes)))
+    Set<EventId> anchorIds =
+        plan.liveSet().listAnchors(plan.contested(), /* withCoupled= */ true).stream()
+            .map(Event::getId)
+            .collect(Collectors.toSet());
+    Map<Integer, Long> nextAnchorMicrosByActor = new HashMap<>();
+    Map<String, Long> microsByStepKey = new HashMap<>();
+    for (int index = operations.size() - 1; index >= 0; index--) {
+      RunStep step = operations.get(index);
+      Event recorded = counterparts.findRecorded(step.stepKey()).orElse(null);
+      if (recorded == null) {
+        continue;
+      }
+      long micros =
+          Math.min(
+              estimateMicros(recorded, writes),
+              nextAnchorMicrosByActor.getOrDefault(step.actorIndex(), Long.MAX_VALUE));
+      microsByStepKey.put(step.stepKey(), micros);
+      if (anchorIds.contains(recorded.getId())) {
+        nextAnchorMicrosByActor.put(step.actorIndex(), micros);
+      }
+    }
+    return sortByTime(operations, step -> Optional.ofNullable(microsByStepKey.get(step.stepKey())))
         .stream()
         .map(RunStep::actorIndex)
         .toList();

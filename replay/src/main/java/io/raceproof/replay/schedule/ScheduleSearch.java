@@ -119,7 +119,7 @@ public final class ScheduleSearch {
           .forEach(operations::add);
     }
     return OperationOrder.createSchedule(
-        OperationOrder.listProductionTurns(operations, counterparts), plan.actors().size());
+        OperationOrder.listProductionTurns(plan, operations, counterparts), plan.actors().size());
   }
 
   /** Whether production's own order has run, or is equivalent to a run. */
@@ -201,7 +201,8 @@ public final class ScheduleSearch {
     }
     if (schedule.equals(currentProduction) && ++productionRunCount < MAX_PRODUCTION_RUN_COUNT) {
       // A step that production did not take, as to fill a cache, shifts the segments.
-      List<Integer> turns = OperationOrder.listProductionTurns(result.operations(), counterparts);
+      List<Integer> turns =
+          OperationOrder.listProductionTurns(plan, result.operations(), counterparts);
       pendingProduction =
           isExplored(turns, false) ? null : OperationOrder.createSchedule(turns, actorCount);
     }

@@ -25,6 +25,17 @@ class OperationOrderTest {
     assertThat(listTurns(second, createWriter(AccessType.INCREMENT, 1))).containsExactly(1, 0);
   }
 
+  /** The run takes the slow branch at 130 before the parallel one that read at 105. */
+  @Test
+  void slowParallelBranchDoesNotDelayAnAccessOfTheRace() {
+    TraceBuilder reader =
+        new TraceBuilder(1, 100, 140)
+            .addAccess(130, AccessType.READ, "locale", 1)
+            .addAccess(105, AccessType.READ, "price", 5);
+
+    assertThat(listTurns(reader, createWriter(AccessType.WRITE, 7))).containsExactly(0, 0, 1);
+  }
+
   private static TraceBuilder createReader(long value) {
     return new TraceBuilder(1, 100, 140).addAccess(110, AccessType.READ, "price", value);
   }
@@ -36,6 +47,7 @@ class OperationOrderTest {
   private static List<Integer> listTurns(TraceBuilder first, TraceBuilder second) {
     ReplayPlan plan = TraceBuilder.planPair(first, second, Declarations.NONE);
     return OperationOrder.listProductionTurns(
+        plan,
         TraceBuilder.createSerialRun(plan).steps().stream()
             .filter(step -> step.event().kind() == EventKind.COMMAND)
             .toList(),
