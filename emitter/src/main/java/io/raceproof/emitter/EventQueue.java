@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -168,20 +169,27 @@ final class EventQueue {
     drainedBytes += built.sizeBytes;
     switch (chooseAction(built, nowMicros)) {
       case SEND -> consumer.accept(built.hold.reviseEvent(built.event), EventPart.WHOLE);
-      case SEND_OUTLINE -> {
-        consumer.accept(
-            WithheldContents.removeLongNumbers(built.hold.reviseEvent(built.event)),
-            EventPart.OUTLINE);
-        if (!built.hold.isReleased() || !built.hold.withholdsContent(built.event)) {
-          withheld.addEvent(built.event, built.hold, built.sizeBytes, nowMicros);
-        }
-      }
+      case SEND_OUTLINE ->
+          sendOutline(built, WithheldContents::removeLongNumbers, nowMicros, consumer);
+      case SEND_OUTLINE_WITHOUT_VALUES ->
+          sendOutline(built, WithheldContents::removeValues, nowMicros, consumer);
       case DROP -> dropListener.accept(built.hold.reviseEvent(built.event));
       case KEEP -> {
         builtEvents.add(built);
         drainedBytes -= built.sizeBytes;
         heldBytes += built.sizeBytes;
       }
+    }
+  }
+
+  private void sendOutline(
+      BuiltEvent built,
+      UnaryOperator<Event> valueFilter,
+      long nowMicros,
+      BiConsumer<Event, EventPart> consumer) {
+    consumer.accept(valueFilter.apply(built.hold.reviseEvent(built.event)), EventPart.OUTLINE);
+    if (!built.hold.isReleased() || !built.hold.withholdsContent(built.event)) {
+      withheld.addEvent(built.event, built.hold, built.sizeBytes, nowMicros);
     }
   }
 

@@ -47,6 +47,8 @@ final class HoldExtensions {
     SEND,
     /** Sends the event's outline, and leaves the event to {@link WithheldContents}. */
     SEND_OUTLINE,
+    /** The same without the hashes of its values, which may hold a token. */
+    SEND_OUTLINE_WITHOUT_VALUES,
     /** Replaces the event by a gap. */
     DROP
   }
@@ -78,7 +80,10 @@ final class HoldExtensions {
     boolean issuesToken = extended && tokens.mayContainIssuedToken(event, hold);
     if (issuesToken && event.kind() == EventKind.COMMAND) {
       if (nowMicros >= ownDeadlineMicros) {
-        return Action.DROP;
+        // A key that is redacted later would get another hash than its outline has.
+        return tokens.containsCandidateInKey(event)
+            ? Action.DROP
+            : Action.SEND_OUTLINE_WITHOUT_VALUES;
       }
     } else if (expired) {
       return Action.SEND_OUTLINE;

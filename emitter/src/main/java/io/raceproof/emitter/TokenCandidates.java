@@ -2,6 +2,7 @@ package io.raceproof.emitter;
 
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.codec.Hashing;
+import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.ValueSummary;
@@ -53,6 +54,15 @@ final class TokenCandidates {
 
   boolean containsCandidate(Event event, EventHold hold) {
     return !listHashes(event, hold).isEmpty();
+  }
+
+  boolean containsCandidateInKey(Event event) {
+    List<Long> hashes = new ArrayList<>();
+    for (Access access : event.accesses()) {
+      addHashes(Bytes.ofUtf8(access.resource().key()), hashes);
+      addHashes(Bytes.ofUtf8(access.resource().field()), hashes);
+    }
+    return !hashes.isEmpty();
   }
 
   private List<Long> listHashes(Event event, EventHold hold) {

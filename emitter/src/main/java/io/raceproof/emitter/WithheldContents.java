@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /**
  * The events whose outlines were sent before their {@link EventHold} was released. An event leaves
@@ -40,6 +41,15 @@ final class WithheldContents {
 
   /** Returns {@code event} without the numbers that its access records would show in clear. */
   static Event removeLongNumbers(Event event) {
+    return mapValues(event, WithheldContents::removeLongNumber);
+  }
+
+  static Event removeValues(Event event) {
+    return mapValues(
+        event, value -> value.equals(ValueSummary.ABSENT) ? value : ValueSummary.UNKNOWN);
+  }
+
+  private static Event mapValues(Event event, UnaryOperator<ValueSummary> mapper) {
     return event.withAccesses(
         event.accesses().stream()
             .map(
@@ -47,8 +57,8 @@ final class WithheldContents {
                     new Access(
                         access.resource(),
                         access.type(),
-                        removeLongNumber(access.before()),
-                        removeLongNumber(access.after())))
+                        mapper.apply(access.before()),
+                        mapper.apply(access.after())))
             .toList());
   }
 

@@ -339,8 +339,30 @@ class EmitterSessionTest {
   }
 
   @Test
-  void issuedTokenLeavesAGapAtTheExtendedTimeout() {
-    emitCommand("SET grant:7 k3Jq8ZpX0vLm4TnB", () -> false);
+  void issuedTokenInAValueLeavesOnlyItsKeyAtTheExtendedTimeout() {
+    AtomicBoolean released = new AtomicBoolean();
+    emitCommand("SET grant:7 k3Jq8ZpX0vLm4TnB", released::get);
+    advanceMillis(EventHold.EXTENDED_TIMEOUT_MICROS / 1000 + 1000);
+
+    assertThat(listStoredEvents())
+        .extracting(event -> event.operation().request().toString(), Event::isOutline)
+        .containsExactly(tuple("", true));
+    assertThat(listStoredAccesses())
+        .extracting(AccessRecord::before, AccessRecord::after)
+        .containsExactly(tuple(ValueSummary.UNKNOWN, ValueSummary.UNKNOWN));
+
+    released.set(true);
+    advanceMillis(500);
+    assertThat(listStoredEvents()).extracting(Event::isOutline).containsExactly(true, false);
+    assertThat(listGaps()).isEmpty();
+  }
+
+  @Test
+  void issuedTokenInAKeyLeavesAGapAtTheExtendedTimeout() {
+    emitCommand(
+        "SET grant:k3Jq8ZpX0vLm4TnB 7",
+        () -> false,
+        SampleEvents.createWrite("grant:k3Jq8ZpX0vLm4TnB", clock.readMicros(), 10));
     advanceMillis(EventHold.EXTENDED_TIMEOUT_MICROS / 1000 + 1000);
 
     assertThat(listStoredEvents()).isEmpty();
