@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FileDisk implements Disk, Closeable {
   private static final String SUFFIX = ".segment";
-  private static final String ROSTER_UPDATES_FILE = "roster-updates.json";
   private static final int WRITE_BUFFER_BYTES = 1 << 20;
 
   private final Path directory;
@@ -109,15 +108,15 @@ public final class FileDisk implements Disk, Closeable {
   }
 
   @Override
-  public byte[] readRosterUpdates() throws IOException {
-    Path file = directory.resolve(ROSTER_UPDATES_FILE);
+  public byte[] readFile(String name) throws IOException {
+    Path file = directory.resolve(name);
     return Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
   }
 
   @Override
-  public void writeRosterUpdates(byte[] content) throws IOException {
-    PrivateFiles.writeFile(directory.resolve(ROSTER_UPDATES_FILE), content);
-    Directories.forcePath(directory.resolve(ROSTER_UPDATES_FILE));
+  public void writeFile(String name, byte[] content) throws IOException {
+    PrivateFiles.writeFile(directory.resolve(name), content);
+    Directories.forcePath(directory.resolve(name));
     Directories.forcePath(directory);
   }
 

@@ -309,7 +309,7 @@ public final class CollectorNode {
     candidates.startEpoch();
     lookupClient.startEpoch();
     replicator.startEpoch();
-    shuffler.startEpoch(Math.min(missingBatches.getPinnedMicros(), controller.getReportedMicros()));
+    shuffler.startEpoch();
     unrecordedWriters.startEpoch(settings.getRetentionMicros());
     flow.startEpoch();
     ingestor.startEpoch();
@@ -338,7 +338,7 @@ public final class CollectorNode {
     if (!isHandedOver()) {
       undrainedMicros = scheduler.getMonotonicMicros();
     }
-    shuffler.sendRounds();
+    shuffler.sendRounds(Math.min(missingBatches.getPinnedMicros(), controller.getReportedMicros()));
     admission.updateDelays();
     flow.updateFlow(shuffler.measureUnfinishedMicros(), shards.getUnfinishedMicros());
     if (peers.isSelfMember()) {

@@ -18,6 +18,7 @@ import org.slf4j.LoggerFactory;
  */
 final class RosterUpdateFile {
   private static final Logger LOGGER = LoggerFactory.getLogger(RosterUpdateFile.class);
+  private static final String FILE_NAME = "roster-updates.json";
   private static final int FORMAT_VERSION = 1;
 
   /**
@@ -48,7 +49,7 @@ final class RosterUpdateFile {
 
   /** Returns the updates of the previous process. Blocks. */
   Updates readUpdates() throws IOException {
-    byte[] bytes = platform.disk().readRosterUpdates();
+    byte[] bytes = platform.disk().readFile(FILE_NAME);
     if (bytes.length == 0) {
       return Updates.NONE;
     }
@@ -77,7 +78,7 @@ final class RosterUpdateFile {
         () -> {
           platform
               .disk()
-              .writeRosterUpdates(Json.encodeValue(new Content(FORMAT_VERSION, now, updates)));
+              .writeFile(FILE_NAME, Json.encodeValue(new Content(FORMAT_VERSION, now, updates)));
           return updates;
         },
         stored -> {

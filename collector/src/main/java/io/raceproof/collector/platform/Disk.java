@@ -27,9 +27,9 @@ public interface Disk {
 
   long getFreeBytes() throws IOException;
 
-  /** Returns the content of the last {@link #writeRosterUpdates}, or no bytes. */
-  byte[] readRosterUpdates() throws IOException;
+  /** Returns the content of the last {@link #writeFile} with {@code name}, or no bytes. */
+  byte[] readFile(String name) throws IOException;
 
-  /** Atomically replaces the one file beside the segments. Any one thread may call it. */
-  void writeRosterUpdates(byte[] content) throws IOException;
+  /** Atomically replaces a small file beside the segments. One thread may write each file. */
+  void writeFile(String name, byte[] content) throws IOException;
 }

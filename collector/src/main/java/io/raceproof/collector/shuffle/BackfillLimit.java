@@ -4,6 +4,7 @@ import io.raceproof.collector.CollectorSettings;
 import io.raceproof.collector.log.LogEntry;
 import io.raceproof.collector.peer.PeerMessage;
 import io.raceproof.collector.peer.Peers;
+import io.raceproof.collector.platform.Platform;
 import io.raceproof.protocol.cluster.WindowDefect;
 import io.raceproof.protocol.witness.MissingEvidence;
 import java.util.Comparator;
@@ -29,22 +30,38 @@ final class BackfillLimit {
 
   private final Peers peers;
   private final CollectorSettings settings;
+  private final AnalyzedTimeFile file;
+  private final long restoredMicros;
 
   /** The latest time through which all shards of some epoch have passed on their witnesses. */
   private long analyzedMicros;
 
+  /** The same without the times that must be analyzed again. A restart keeps it. */
+  private long settledMicros;
+
   private List<WindowDefect> gaps = List.of();
   private long gapExpiryMicros;
 
-  BackfillLimit(Peers peers, CollectorSettings settings) {
+  /** Reads a file, which blocks. */
+  BackfillLimit(Platform platform, Peers peers, CollectorSettings settings) {
     this.peers = peers;
     this.settings = settings;
+    file = new AnalyzedTimeFile(platform);
+    restoredMicros = file.readMicros();
+    analyzedMicros = restoredMicros;
+    settledMicros = restoredMicros;
   }
 
-  /** Call it at every tick. */
-  void updateProgress() {
+  /**
+   * Call it at every tick.
+   *
+   * @param pinnedMicros the earliest time that must be analyzed again, or {@link Long#MAX_VALUE}
+   */
+  void updateProgress(long pinnedMicros) {
     analyzedMicros =
         Math.max(analyzedMicros, peers.getMinimum(PeerMessage.Progress::analyzedMicros));
+    settledMicros = Math.max(restoredMicros, Math.min(analyzedMicros, pinnedMicros));
+    file.writeMicros(settledMicros);
   }
 
   long getAnalyzedMicros() {
@@ -53,11 +70,11 @@ final class BackfillLimit {
 
   /**
    * Returns the receive time through which a replay of {@code entries} sends only receipts, or 0.
-   *
-   * @param pinnedMicros the earliest time that must be analyzed again, or {@link Long#MAX_VALUE}
    */
-  long selectSkippedMicros(List<LogEntry> entries, long pinnedMicros) {
-    long neededMicros = Math.min(analyzedMicros, pinnedMicros) - settings.getRetentionMicros();
+  long selectSkippedMicros(List<LogEntry> entries) {
+    // The cluster time may have gone back.
+    long neededMicros =
+        Math.min(settledMicros, peers.getClock().getWallMicros()) - settings.getRetentionMicros();
     List<LogEntry> newestFirst =
         entries.stream()
             .filter(entry -> entry.getReceivedMicros() < neededMicros)

@@ -84,7 +84,7 @@ public final class Shuffler {
     this.replay = createReplayPipeline(replayReader, settings);
     this.backlog = createReplayPipeline(replayReader, settings);
     this.receipts = createReplayPipeline(platform.createWorker("receipts"), settings);
-    this.backfillLimit = new BackfillLimit(peers, settings);
+    this.backfillLimit = new BackfillLimit(platform, peers, settings);
     this.replayIdleMicros = scheduler.getMonotonicMicros();
     this.clusterProcessedMicros = scheduler.getWallMicros();
   }
@@ -103,16 +103,14 @@ public final class Shuffler {
     live.replayBatch(entry);
   }
 
-  /** The accesses from a retention before {@code pinnedMicros} on are always resent. */
-  public void startEpoch(long pinnedMicros) {
+  public void startEpoch() {
     long recentMicros = Math.min(clusterProcessedMicros - RECENT_MICROS, live.getOldestMicros());
     live.startEpoch(
         log.listEntries(entry -> entry.isOwned() && entry.getReceivedMicros() >= recentMicros));
     List<LogEntry> oldEntries =
         log.listEntries(entry -> entry.isOwned() && entry.getReceivedMicros() < recentMicros);
     replay.startEpoch(oldEntries);
-    long skippedMicros =
-        peers.isSelfMember() ? backfillLimit.selectSkippedMicros(oldEntries, pinnedMicros) : 0;
+    long skippedMicros = peers.isSelfMember() ? backfillLimit.selectSkippedMicros(oldEntries) : 0;
     replay.skipAccessesThrough(skippedMicros);
     receipts.startReceipts(
         oldEntries.stream()
@@ -130,10 +128,11 @@ public final class Shuffler {
     wasMember = peers.isSelfMember();
   }
 
-  public void sendRounds() {
+  /** The next replay resends all accesses from a retention before {@code pinnedMicros} on. */
+  public void sendRounds(long pinnedMicros) {
     clusterProcessedMicros =
         Math.max(clusterProcessedMicros, peers.getMinimum(PeerMessage.Progress::processedMicros));
-    backfillLimit.updateProgress();
+    backfillLimit.updateProgress(pinnedMicros);
     live.sendRounds();
     sendReplayRounds();
   }

@@ -49,6 +49,23 @@ class BackfillTest {
   }
 
   @Test
+  void restartedCollectorResendsABoundedPartOfItsLog() {
+    for (int count = 0; count < 20; count++) {
+      simulation.workload.startRace();
+    }
+    runLoad();
+    long liveByteCount = chunkByteCount.getAndSet(0);
+    cluster.collectors.stream().skip(1).forEach(other -> other.onMessageSent = message -> {});
+
+    cluster.collectors.get(0).losePower();
+    cluster.collectors.get(0).startProcess();
+    cluster.queue.runFor(20 * SECOND);
+
+    // It holds a copy of half of the batches.
+    assertThat(chunkByteCount.get()).isBetween(liveByteCount / 2 / 8, liveByteCount / 2 / 2);
+  }
+
+  @Test
   void smallLogRecoversTheWaitingWitnessesOfADestroyedCollector() {
     for (int count = 0; count < 20; count++) {
       simulation.workload.startRace();

@@ -155,6 +155,7 @@ final class SimulatedCollector implements CollectorRegistry, CandidateSink {
                 }
               });
       case "candidates", "seals", "views" -> process.createWorker(() -> judgeDelayMicros, () -> 0);
+      case "progress" -> process.createWorker(() -> 0, () -> 0);
       case "scrub" -> process.createWorker(() -> SCRUB_READ_MICROS + readDelayMicros, () -> 0);
       default ->
           process.createWorker(

@@ -25,7 +25,7 @@ final class SimulatedDisk implements Disk {
   long bytesPerSecond = Long.MAX_VALUE;
   long uncachedReadBytes;
   private boolean full;
-  private byte[] rosterUpdates = new byte[0];
+  private final Map<String, byte[]> files = new HashMap<>();
   private long unchargedBytes;
 
   SimulatedDisk(boolean honorsSync) {
@@ -87,13 +87,13 @@ final class SimulatedDisk implements Disk {
   }
 
   @Override
-  public byte[] readRosterUpdates() {
-    return rosterUpdates;
+  public byte[] readFile(String name) {
+    return files.getOrDefault(name, new byte[0]);
   }
 
   @Override
-  public void writeRosterUpdates(byte[] content) {
-    rosterUpdates = content;
+  public void writeFile(String name, byte[] content) {
+    files.put(name, content);
   }
 
   @Override
