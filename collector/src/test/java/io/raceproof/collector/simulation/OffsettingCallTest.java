@@ -1,5 +1,6 @@
 package io.raceproof.collector.simulation;
 
+import org.junit.jupiter.api.Test;
 import static io.raceproof.collector.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -52,6 +53,24 @@ class OffsettingCallTest {
 
     List<EventId> foundIds = result.getNow(List.of()).stream().map(Event::getId).toList();
     assertThat(foundIds).containsExactly(refund.getId());
+  }
+
+  @Test
+  void outlineOfAnotherRequestsCallDoesNotFailTheLookupOfACall() {
+    Event charge = emitCall(EventKind.CALL, "/charges");
+    cluster.emitters.get(0).emitEvent(emitCall(EventKind.CALL, "/other").toOutline());
+    cluster.queue.runFor(2 * SECOND);
+
+    CompletableFuture<List<Event>> result = new CompletableFuture<>();
+    cluster
+        .collectors
+        .get(0)
+        .node
+        .getLookupClient()
+        .findOperations(OperationQuery.ofCall(charge), charge.position().endMicros(), result);
+    cluster.queue.runFor(2 * SECOND);
+
+    assertThat(result.getNow(List.of())).extracting(Event::getId).containsExactly(charge.getId());
   }
 
   private Event emitCall(EventKind kind, String uri) {

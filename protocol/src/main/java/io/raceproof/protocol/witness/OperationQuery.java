@@ -199,7 +199,7 @@ public record OperationQuery(
           .anyMatch(access -> access.resource().hashKey() == targetHash);
     }
     return event.kind() == EventKind.CALL
-        ? withFallback(null).equals(ofCall(event))
+        ? LinkIds.findRequest(event).isPresent() && withFallback(null).equals(ofCall(event))
         : (event.kind() == EventKind.COMMAND
             && event.accesses().stream()
                 .anyMatch(
