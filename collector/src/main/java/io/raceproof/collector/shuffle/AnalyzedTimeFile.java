@@ -45,9 +45,9 @@ final class AnalyzedTimeFile {
     return writtenMicros;
   }
 
-  /** Starts a write if {@code analyzedMicros} has advanced enough. Call it repeatedly. */
+  /** Starts a write if {@code analyzedMicros} has changed enough. Call it repeatedly. */
   void writeMicros(long analyzedMicros) {
-    if (writing || analyzedMicros < writtenMicros + WRITE_INTERVAL_MICROS) {
+    if (writing || Math.abs(analyzedMicros - writtenMicros) < WRITE_INTERVAL_MICROS) {
       return;
     }
     writing = true;

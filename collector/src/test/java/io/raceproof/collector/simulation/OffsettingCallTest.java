@@ -1,6 +1,5 @@
 package io.raceproof.collector.simulation;
 
-import org.junit.jupiter.api.Test;
 import static io.raceproof.collector.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +12,7 @@ import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.protocol.witness.OperationQuery;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 

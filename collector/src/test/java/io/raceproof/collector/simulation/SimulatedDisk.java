@@ -23,6 +23,7 @@ final class SimulatedDisk implements Disk {
   private final Map<Long, Integer> syncedLengths = new HashMap<>();
   private final boolean honorsSync;
   long bytesPerSecond = Long.MAX_VALUE;
+  long freeBytes = Long.MAX_VALUE;
   long uncachedReadBytes;
   private boolean full;
   private final Map<String, byte[]> files = new HashMap<>();
@@ -98,7 +99,7 @@ final class SimulatedDisk implements Disk {
 
   @Override
   public long getFreeBytes() {
-    return full ? 0 : Long.MAX_VALUE;
+    return full ? 0 : freeBytes;
   }
 
   /** Returns the time that the writes since the previous call take. */

@@ -89,7 +89,10 @@ class StoredDataTest {
   @ParameterizedTest
   @CsvSource({"1, 25", "2, 40", "3, 70", "4, 150", "5, 150", "6, 300"})
   void raceIsAnalyzedWhenTheOnlyHolderOfItsBatchReturns(long seed, int absenceSeconds) {
-    Simulation seeded = new Simulation(seed, Mutation.NONE);
+    checkReturnOfOnlyHolder(new Simulation(seed, Mutation.NONE), absenceSeconds);
+  }
+
+  private static void checkReturnOfOnlyHolder(Simulation seeded, int absenceSeconds) {
     seeded.cluster.queue.runFor(60 * SECOND);
     for (int count = 0; count < 20; count++) {
       seeded.workload.startRace();
@@ -102,6 +105,16 @@ class StoredDataTest {
     resumeHolder.run();
 
     assertThat(seeded.finishHistory().violations).isEmpty();
+  }
+
+  @Test
+  @KnownBug("long-absence")
+  void raceIsAnalyzedWhenTheOnlyHolderOfItsBatchReturnsToHalfFullLogs() {
+    Simulation seeded = new Simulation(4, Mutation.NONE);
+    // A log leaves 256 MiB free.
+    seeded.cluster.collectors.forEach(
+        collector -> collector.getDisk().freeBytes = (256 << 20) + (32 << 10));
+    checkReturnOfOnlyHolder(seeded, 150);
   }
 
   @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.raceproof.protocol.batch.BatchId;
 import io.raceproof.protocol.cluster.Member;
 import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.testsupport.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -47,6 +48,32 @@ class ZoneTest {
     }
 
     assertThat(simulation.finishHistory().violations).isEmpty();
+  }
+
+  @Test
+  @KnownBug("undeclared-zones")
+  void undeclaredZonesInAnyOrderHoldNoBatchAlone() {
+    startCluster("abbcacbca", false);
+    cluster.queue.runFor(10 * SECOND);
+
+    assertThat(listBatchesInOneZone()).isEmpty();
+  }
+
+  @Test
+  @KnownBug("unretired-zone")
+  void racesAreCompleteBeforeALostZonesEmittersAreRetired() {
+    startCluster("abcabc", true);
+    cluster.queue.runFor(5 * SECOND);
+    SimulatedEmitter isolated = cluster.emitters.get(0);
+    simulation.workload.excludedEmitter = isolated;
+    setZoneCutOff("a", isolated, true);
+    cluster.queue.runFor(10 * SECOND);
+
+    simulation.workload.startRace();
+    Workload.Race race = simulation.workload.races.get(simulation.workload.races.size() - 1);
+    cluster.queue.runFor(30 * SECOND);
+
+    assertThat(cluster.history.listCompleteKeyHashes()).contains(race.keyHash());
   }
 
   @Test
