@@ -29,9 +29,9 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 
 | Id | Bug | State | Test or case | Journal, and what remains |
 |---|---|---|---|---|
-| L1 | Without `--zone`, a zone's loss can lose acknowledged batches | Open | None | |
+| L1 | Without `--zone`, a zone's loss can lose acknowledged batches | Open | `ZoneTest` (`undeclared-zones`) |  |
 | L2 | A second disk is lost before the first one's batches are copied again | Scope | None | The promise covers one collector or one zone |
-| L3 | Both copies of a batch are unreachable for over an hour, so its races get no verdict | Open | None | |
+| L3 | Both copies of a batch are unreachable for over an hour, so its races get no verdict | Open | `StoredDataTest` (`long-absence`) |  |
 | L4 | A restore of all controllers, or `nodes recover --accept-data-loss`, loses later decisions and findings | Scope | None | The operator chooses that loss |
 | L5 | A fast-growing log is scrubbed only in part, and Raft files only through the page cache | Open | None | |
 | L6 | A killed emitter's unacknowledged events are lost | Scope | `bin/fault-test --faults kill_emitter` checks that the loss is declared | Only acknowledged events are promised |
@@ -113,11 +113,11 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | X1 | The peak is not sustained once collectors are slow | Open | `bin/scale` | X3 is fixed, but no full-size run has confirmed the effect |
 | X2 | At 26,300 checkouts/s, one collector's loss collapsed ingestion | Open | `bin/scale` | Not rerun at that load |
 | X3 | One collector's slow analysis withholds the credits of all | Fixed | `AnalysisCostTest`, `AnalysisLagTest` | [slow-analysis-withheld-credits](bugs/slow-analysis-withheld-credits.md) |
-| X4 | After a zone's loss, the replay of the log takes minutes | Open | `bin/scale` | New races no longer wait, [on one machine](recovery.md) ([new-races-waited-for-the-old-log](bugs/new-races-waited-for-the-old-log.md)). Earlier ones do |
+| X4 | After a zone's loss, the replay of the log takes minutes | Fixed | `BackfillTest` | [map-change-replayed-the-whole-log](bugs/map-change-replayed-the-whole-log.md) |
 | X5 | Deferred classes have no bound while windows are incomplete | Fixed | `WitnessBudgetTest`, `RetentionTest`, `BacklogTest` | [unbounded-log-pins](bugs/unbounded-log-pins.md) |
 | X6 | Each collector analyzes on one thread | Open | None | |
 | X7 | A vanished host with unknown key patterns blocks all reports | Open | `EmitterLifecycleTest` (`P4`) | |
-| X8 | A lost zone stops detection until its emitters are retired | Open | None | |
+| X8 | A lost zone stops detection until its emitters are retired | Open | `ZoneTest` (`unretired-zone`) |  |
 | X9 | On saturated CPUs, nodes take over two minutes to be ready, and `status` stalls | Open | `open/saturated-cpus` | |
 | X10 | With one of three controllers down and a second restarted, there is no leader | Open | None | |
 | X11 | Analysis waits for a failed link if no third collector reaches both ends | Open | None | |
@@ -133,7 +133,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | T5 | A new bug waits while all slots replay other anomalies | Open | None | [Reduced](bugs/deep-replays-ran-twice.md) |
 | T6 | Two stopped collectors delay reports by two minutes | Open | `ReplacedCollectorTest`, `operator/drained-collectors` | [replaced-collector](bugs/replaced-collector-blocked-replays.md). Fixed unless they fail together, which has no case |
 | T7 | A race between a hot key's busiest sites waits for their harmless classes | Open | `HotKeyBacklogTest` (`key-backlog`) | |
-| T8 | Every map change reads the whole retained log | Open | None | New races no longer wait for it ([new-races-waited-for-the-old-log](bugs/new-races-waited-for-the-old-log.md)). The read remains |
+| T8 | Every map change reads the whole retained log | Fixed | `BackfillTest` | [map-change-replayed-the-whole-log](bugs/map-change-replayed-the-whole-log.md). Receipts are still read from the whole log |
 | T9 | A lost write among 15 hops in three processes is sliced and reproduced, but stays an anomaly | Open | `bin/fleet verify --services 15 --depth 15 --processes 3 --flows stock/write-back` | |
 | T10 | A replay takes minutes if its requests retry the `INSERT` of a lock row | Open | `open/row-lock` | |
 | T11 | A race in a request that appends to a list without a consumer is queued 5 s later | Scope | None | Within the promised five minutes |
@@ -227,7 +227,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | peak-6 | A replay that starts 32 processes can fail in a sort | Fixed | None | [sort-by-a-changing-key](bugs/sort-by-a-changing-key.md) |
 | peak-7 | A leader with one core admits 10 candidates per second, and bugs wait minutes | Open | `bin/scale` | Anomalies now have their own quota and retries ([anomaly-waited](bugs/anomaly-waited-behind-harmless-retries.md), `LeaderLoadTest`). The rate remains |
 | peak-8 | After a short stall, a saturated leader spends 90 s on TLS handshakes | Open | `bin/scale` | [The fourth peak](peak.md#the-fourth-peak) |
-| peak-9 | A zone's loss and its return make the fleet sample on idle collectors | Open | `bin/scale` | [The fourth peak](peak.md#the-fourth-peak) |
+| peak-9 | A zone's loss and its return make the fleet sample on idle collectors | Fixed | `AnalysisLagTest`, `AnalysisCostTest` | [catch-up-taken-for-overload](bugs/catch-up-taken-for-overload.md) |
 | peak-10 | On many machines, a real race's proof is not witnessed | Fixed | `WitnessGateTest`, `OperationOrderTest` | [shared-cache-miss-unwitnesses-a-proof](bugs/shared-cache-miss-unwitnesses-a-proof.md) |
 | leader-1 | peak-1 on one machine | Fixed | `LeaderLoadTest`, `SlowLeaderTest`, `HeartbeatTimeoutTest` | [leader-collapse](bugs/leader-collapse.md) |
 | leader-2 | No alert while slow replies stop all windows | Fixed | `LeaderLoadTest` | [status-silent-on-stalled-windows](bugs/status-silent-on-stalled-windows.md) |
@@ -361,7 +361,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | core-5 | A leader whose clock is ahead never withdraws a refunded duplicate | Fixed | `WitnessLookupTest`, `RecheckTest`, `finds/history/leader-clock-ahead` | [expired-refund](bugs/expired-refund.md) |
 | core-6 | An instance that starts with a wrong clock makes others' races `incomplete` | Fixed | `EmitterSessionTest`, `finds/history/skewed-instance-start` | [clock-correction-gap](bugs/clock-correction-gap.md) |
 | core-7 | An instance that starts slowly makes its service's earlier windows late | Fixed | `EmitterSessionTest`, `finds/history/slow-instance-start` | [slow-start-spoils-windows](bugs/slow-start-spoils-windows.md) |
-| core-8 | A race has no finding if its requests write a random id and respond after 60 s | Open | `open/history/slow-request-with-random-id` | [held-command-dropped](bugs/held-command-dropped.md) |
+| core-8 | A race has no finding if its requests write a random id and respond after 60 s | Fixed | `EmitterSessionTest`, `finds/history/slow-request-with-random-id` | [held-command-dropped](bugs/held-command-dropped.md). A random id in the key still leaves a gap |
 | core-9 | An instance that dies while it catches up pins every log, and its events stay `buffered` | Fixed | `MembershipTest`, `finds/history/kill-during-catch-up` | [death-during-catch-up](bugs/death-during-catch-up.md) |
 | core-10 | On slow links, one collector's restart stops ingestion | Fixed | `SecondCopyTest`, `finds/history/restart-on-slow-links` | [copies-fill-slow-links](bugs/copies-fill-slow-links.md) |
 | messaging-1 | A correct Spring Kafka listener that is retried from memory is reported | Open | None; `finds/messaging/spring-batch-retry`, `finds/messaging/spring-retained-retry` pass | No longer a report by default (`WitnessGateTest`, `KafkaRecordingTest`, [ignored-redelivery](bugs/ignored-redelivery.md)). It still gets an anomaly, a likely one for a batch listener |
@@ -389,7 +389,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | operations-11 | One invalid `include` file keeps any node from restarting | Fixed | `ConfigurationParserTest`, `finds/operator/restart-with-invalid-include` | [invalid-include-blocks-restarts](bugs/invalid-include-blocks-restarts.md) |
 | overload-2 | A worker's pause leaves a real double charge `inconclusive` for good | Fixed | `SandboxFailureIT.jobThatTimesOutDuringAPauseGetsNoVerdict`, `finds/history/paused-validation`, `finds/history/paused-worker` | [paused-worker](bugs/paused-worker.md) |
 | overload-4 | A race that is replayed while two collectors are down stays an anomaly after they return | Fixed | `ReplacedCollectorTest`, `finds/history/two-absent-collectors` | [replaced-collector-blocked-replays](bugs/replaced-collector-blocked-replays.md) |
-| overload-5 | After one collector's loss, a hot row that fits the heap is evicted | Open | `open/history/hot-row-takeover` | |
+| overload-5 | After one collector's loss, a hot row that fits the heap is evicted | Fixed | `ShardMemoryTest`, `finds/history/hot-row-takeover` | [hot-row-evicted-after-a-takeover](bugs/hot-row-evicted-after-a-takeover.md) |
 | review-1 | All ingestion stalls when a long replay of the log ends | Fixed | `AnalysisCostTest` | [slow-analysis-withheld-credits](bugs/slow-analysis-withheld-credits.md) |
 | review-2 | A batch that was never sent retains an hour of log | Fixed | `RetentionTest` | [unbounded-log-pins](bugs/unbounded-log-pins.md) |
 | review-3 | A late batch during a join rebuilds all partitions | Fixed | `RetentionTest` | [unbounded-log-pins](bugs/unbounded-log-pins.md) |
