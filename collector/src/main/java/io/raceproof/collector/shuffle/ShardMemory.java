@@ -1,7 +1,7 @@
 package io.raceproof.collector.shuffle;
 
 import io.raceproof.collector.CollectorSettings;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -12,7 +12,7 @@ import java.util.Map;
  */
 final class ShardMemory {
   private final long totalBytes;
-  private final Map<ShardSet, Long> usedBytesBySet = new IdentityHashMap<>();
+  private final Map<ShardSet, Long> usedBytesBySet = new HashMap<>();
 
   ShardMemory(CollectorSettings settings) {
     totalBytes = settings.memoryBytes() / 2;
