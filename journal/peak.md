@@ -213,3 +213,13 @@ What remains needs separate machines: real clock offsets, network latency to the
 [Two requests had missed the same cache](bugs/shared-cache-miss-unwitnesses-a-proof.md), and a near miss was replayed before the harmful occurrence. The uncertainty was 4 to 6 ms per process. The run took 13 core-hours.
 
 Its 24 slots on 32 cores reported only 6 of 24 bugs within nine minutes. The overloaded fleet's consumers lagged by a minute, so all candidates arrived late and together, and [validations restarted every process](bugs/validation-restarts-every-process.md).
+
+## The leader and the sandboxes after their fixes
+
+### Questions, written before the run
+
+1. Does the leader now keep 72 slots busy and admit each planted bug at once, beside 36 collectors and 2,500 emitters? Its benchmark on one machine has stand-ins for all of those.
+2. Is each bug then reproduced within five minutes, and what holds up the late ones?
+3. Do a zone's loss and its return still cause sampling?
+
+As in the third peak, 420 live processes and generated traffic suffice, for a third of a full run's cost.

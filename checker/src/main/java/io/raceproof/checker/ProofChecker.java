@@ -61,13 +61,7 @@ public final class ProofChecker {
    * proofs whose statements are false of its runs. It is still an anomaly without either.
    */
   public static Proof verifyClaims(List<Trace> traces, Proof proof) {
-    Certificate certificate = Objects.requireNonNull(proof.certificate());
-    Production production = Production.of(traces);
-    RecordedRun recorded = new RecordedRun(production, certificate);
-    Optional<String> gap =
-        new CycleWitness(certificate, recorded)
-            .findGap()
-            .or(new PathWitness(production, certificate, recorded)::findGap);
+    Optional<String> gap = findWitnessGap(traces, Objects.requireNonNull(proof.certificate()));
     Proof verified = proof.withEvidence(gap.isEmpty() ? Evidence.OBSERVED : Evidence.PREDICTED);
     Assessment claimed = proof.assessment();
     if (claimed == null) {
@@ -79,6 +73,15 @@ public final class ProofChecker {
                 .filter(kind -> findClaimFailure(proof, kind).isPresent())
                 .toList());
     return verified.withAssessment(gap.map(checked::markUnwitnessed).orElse(checked));
+  }
+
+  /** Returns what {@code traces} lack, if they do not show the race of {@code certificate}. */
+  public static Optional<String> findWitnessGap(List<Trace> traces, Certificate certificate) {
+    Production production = Production.of(traces);
+    RecordedRun recorded = new RecordedRun(production, certificate);
+    return new CycleWitness(certificate, recorded)
+        .findGap()
+        .or(new PathWitness(production, certificate, recorded)::findGap);
   }
 
   /** Returns why the runs of {@code proof} do not bear out the statement of {@code kind}. */

@@ -16,6 +16,7 @@ import io.raceproof.protocol.run.StoredValue;
 import io.raceproof.replay.plan.Events;
 import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.plan.Scope;
+import io.raceproof.replay.schedule.Feasibility;
 import io.raceproof.replay.schedule.LiveSetGrewException;
 import io.raceproof.replay.schedule.RunContext;
 import io.raceproof.replay.schedule.RunResult;
@@ -205,11 +206,29 @@ final class SuspectJudge {
       if (!anomaly.isProven()) {
         runSurplusCalleesLive(suspect);
       }
-      Optional<Verdict.Inconclusive> doubt = findAssumption(anomaly, schedule);
+      Optional<Verdict.Inconclusive> doubt =
+          findAssumption(anomaly, schedule).or(() -> findOrderDoubt(first));
       doubt.ifPresent(clearance::addDoubt);
       return doubt.isPresent() ? Optional.empty() : addRace(first);
     }
     return Optional.empty();
+  }
+
+  /** A race that production's record shows is feasible, whatever the clocks leave in doubt. */
+  private Optional<Verdict.Inconclusive> findOrderDoubt(TrialJudge.JudgedRun harmful) {
+    return harmful.result().feasibility() == Feasibility.UNCERTAIN
+            && ProofChecker.findWitnessGap(
+                    plan.recording().listTraces(),
+                    Objects.requireNonNull(trial)
+                        .completeJudgment(harmful)
+                        .getAnomaly()
+                        .certificate())
+                .isPresent()
+        ? Optional.of(
+            new Verdict.Inconclusive(
+                "Clock uncertainty leaves each request possibly waiting for the other",
+                "wait for a later occurrence"))
+        : Optional.empty();
   }
 
   /** Describes what the race of {@code anomaly} needs that no recording shows. */

@@ -99,11 +99,6 @@ final class MoveFinder {
               + " in the sandbox",
           "run raceproof doctor: the request waits for something that is not watched");
     }
-    if (orderAmbiguous && !order.repeatsProduction()) {
-      return new Verdict.Inconclusive(
-          "Clock uncertainty leaves each request possibly waiting for the other",
-          "wait for a later occurrence");
-    }
     Verdict.Inconclusive doubt = relays.getDoubt() == null ? calls.getDoubt() : relays.getDoubt();
     return doubt == null && (deliveries.hasUndeliveredRoot() || deliveries.hasAbsentConsumer())
         ? AbsentConsumers.createFailure(deliveries.hasUndeliveredRoot()).toVerdict()
@@ -118,8 +113,13 @@ final class MoveFinder {
     }
   }
 
-  boolean isFeasible() {
-    return order.isFeasible();
+  Feasibility getFeasibility() {
+    if (!order.isFeasible()) {
+      return Feasibility.INFEASIBLE;
+    }
+    return orderAmbiguous && !order.repeatsProduction()
+        ? Feasibility.UNCERTAIN
+        : Feasibility.FEASIBLE;
   }
 
   /** Logs the events that the previous move completed. */

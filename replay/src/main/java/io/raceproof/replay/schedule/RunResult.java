@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  * @param doubt why a harm in this run would prove nothing; null if it would
  * @param blocked whether an actor waited for another outside any gate, as for a monitor or a
  *     server's only thread
- * @param feasible false if a suspect run could only end by breaking the outside order
  * @param prefixes for a serial order without a doubt, the runs of its first actors that {@link
  *     SerialPrefixes} could derive
  * @param checkpoint restores the final state; null for an experiment, whose subject has its own
@@ -34,10 +33,15 @@ public record RunResult(
     Verdict.@Nullable Inconclusive doubt,
     boolean blocked,
     List<OrderWait> orderWaits,
-    boolean feasible,
+    Feasibility feasibility,
     ComparedValues comparedValues,
     List<RunResult> prefixes,
     @Nullable Checkpoint checkpoint) {
+  /** Whether this run is evidence. An uncertain one can show that a schedule does no harm. */
+  public boolean feasible() {
+    return feasibility != Feasibility.INFEASIBLE;
+  }
+
   /** Whether one of this run's prefixes has the actors and operations of {@code shorter}. */
   public boolean startsWith(RunResult shorter) {
     return prefixes.stream()

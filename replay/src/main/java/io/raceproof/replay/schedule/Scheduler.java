@@ -217,7 +217,7 @@ public final class Scheduler {
           doubt,
           blocked,
           orderWaits,
-          finder.isFeasible(),
+          finder.getFeasibility(),
           ComparedValues.of(context.testbed().listComparisons()),
           doubt == null && !blocked ? prefixes.listResults() : List.of(),
           context.createCheckpoint(schedule));

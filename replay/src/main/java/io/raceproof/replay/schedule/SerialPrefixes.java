@@ -92,7 +92,7 @@ final class SerialPrefixes {
         null,
         /* blocked= */ false,
         List.of(),
-        /* feasible= */ true,
+        Feasibility.FEASIBLE,
         ComparedValues.of(context.testbed().listComparisons()),
         List.copyOf(prefixes),
         context.createCheckpoint(schedule));

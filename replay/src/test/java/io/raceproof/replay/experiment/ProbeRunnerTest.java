@@ -14,6 +14,7 @@ import io.raceproof.protocol.run.StoreState;
 import io.raceproof.replay.plan.Recording;
 import io.raceproof.replay.plan.TraceBuilder;
 import io.raceproof.replay.schedule.ComparedValues;
+import io.raceproof.replay.schedule.Feasibility;
 import io.raceproof.replay.schedule.RunResult;
 import java.util.List;
 import java.util.Map;
@@ -83,7 +84,7 @@ class ProbeRunnerTest {
         doubt,
         /* blocked= */ false,
         List.of(),
-        /* feasible= */ true,
+        Feasibility.FEASIBLE,
         ComparedValues.of(List.of()),
         List.of(),
         /* checkpoint= */ null);

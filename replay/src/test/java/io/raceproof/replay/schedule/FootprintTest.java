@@ -41,7 +41,7 @@ class FootprintTest {
                 /* doubt= */ null,
                 /* blocked= */ false,
                 List.of(),
-                /* feasible= */ true,
+                Feasibility.FEASIBLE,
                 ComparedValues.of(List.of()),
                 List.of(),
                 /* checkpoint= */ null));

@@ -58,7 +58,7 @@ class InertQueueTest {
             /* doubt= */ null,
             /* blocked= */ false,
             List.of(),
-            /* feasible= */ true,
+            Feasibility.FEASIBLE,
             ComparedValues.of(List.of()),
             List.of(),
             /* checkpoint= */ null));

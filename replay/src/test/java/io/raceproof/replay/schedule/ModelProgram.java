@@ -125,7 +125,7 @@ record ModelProgram(List<List<Instruction>> actors) {
                 null,
                 blocked,
                 orderWaits,
-                true,
+                Feasibility.FEASIBLE,
                 ComparedValues.of(List.of()),
                 List.of(),
                 /* checkpoint= */ null),

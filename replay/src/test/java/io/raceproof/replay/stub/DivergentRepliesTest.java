@@ -11,6 +11,7 @@ import io.raceproof.protocol.run.RunStep;
 import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.plan.TraceBuilder;
 import io.raceproof.replay.schedule.ComparedValues;
+import io.raceproof.replay.schedule.Feasibility;
 import io.raceproof.replay.schedule.RunResult;
 import java.util.List;
 import java.util.Optional;
@@ -97,7 +98,7 @@ class DivergentRepliesTest {
             /* doubt= */ null,
             /* blocked= */ false,
             List.of(),
-            /* feasible= */ true,
+            Feasibility.FEASIBLE,
             ComparedValues.of(comparisons),
             List.of(),
             /* checkpoint= */ null);
