@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.example.slice.CheckoutShop;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpServer;
+import io.raceproof.protocol.finding.BundleFile;
+import io.raceproof.protocol.finding.Evidence;
+import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.json.Json;
+import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.system.ServiceFixture;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -120,6 +124,25 @@ class SlicedCheckoutIT extends ServiceFixture {
     awaitWhileRunning().until(() -> listKeys(saveFindings(), REPRODUCED).containsAll(scenarios));
 
     assertThat(listKeys(saveFindings(), "confirmed")).isEmpty();
+  }
+
+  /**
+   * Each request calls several stubs, any of which may seem to have waited for the other request.
+   */
+  @Test
+  void provesARaceInLockstepWithUncertainClocks() throws IOException {
+    Path configuration = startShop(catalog -> {});
+    raceUntil("lost", 30, 30, 70);
+    awaitWhileRunning().until(() -> listKeys(saveFindings(), "confirmed").contains("lost"));
+    Candidate recorded = BundleFile.readBundle(exportReport("lost", configuration)).candidate();
+
+    Verdict verdict =
+        UncertainClocks.proveCandidate(recorded, recorded.witness().anomaly(), configuration);
+
+    assertThat(verdict)
+        .isInstanceOfSatisfying(
+            Verdict.Reproduced.class,
+            reproduced -> assertThat(reproduced.proof().evidence()).isEqualTo(Evidence.OBSERVED));
   }
 
   /** The race's own traces lack the read, which a fresh process of the sibling makes. */
@@ -301,11 +324,16 @@ class SlicedCheckoutIT extends ServiceFixture {
   }
 
   private int rerunReport(String scenario, Path configuration) throws IOException {
+    return getExitStatus(
+        "replay", exportReport(scenario, configuration), "--config=" + configuration);
+  }
+
+  private Path exportReport(String scenario, Path configuration) throws IOException {
     Path bundle = directory.resolve(scenario + "-" + configuration.getFileName() + ".bundle");
     assertThat(
             getExitStatus("export", findReportId(scenario), "--output=" + bundle, getApiOption()))
         .isZero();
-    return getExitStatus("replay", bundle, "--config=" + configuration);
+    return bundle;
   }
 
   private List<Object> listArguments(int index) {
