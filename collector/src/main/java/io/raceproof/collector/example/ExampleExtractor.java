@@ -138,7 +138,9 @@ final class ExampleExtractor {
         if (job || access.type().isRead()) {
           examples.computeIfAbsent(
               new ReaderSite(
-                  hashSite(event),
+                  // A shared service's counter would otherwise have a site for each client
+                  // endpoint.
+                  !job && access.isUnitIncrement() ? hashMethods(event.site()) : hashSite(event),
                   resource.store(),
                   keys,
                   workRank + (showsValue(access.type(), access.before()) ? 1 : 0)),
@@ -202,16 +204,17 @@ final class ExampleExtractor {
   }
 
   private static long hashSite(Event event) {
-    Site site = event.site();
-    return Hashing.combineHashes(
-        event.task().rootEndpointId(),
-        Hashing.hashText(
-            site.service()
-                + " "
-                + site.endpoint()
-                + site.frames().stream()
-                    .map(frame -> frame.className() + "." + frame.methodName())
-                    .toList()));
+    return Hashing.combineHashes(event.task().rootEndpointId(), hashMethods(event.site()));
+  }
+
+  private static long hashMethods(Site site) {
+    return Hashing.hashText(
+        site.service()
+            + " "
+            + site.endpoint()
+            + site.frames().stream()
+                .map(frame -> frame.className() + "." + frame.methodName())
+                .toList());
   }
 
   /** The words of one entry's request. {@code values} omits the names of fields. */

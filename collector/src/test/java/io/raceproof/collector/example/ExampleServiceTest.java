@@ -122,6 +122,20 @@ class ExampleServiceTest {
   }
 
   @Test
+  void keepsOneExampleOfACounterForAllCallersOfItsHandler() throws IOException {
+    for (int rootEndpointId = 1; rootEndpointId <= 3; rootEndpointId++) {
+      startRequest("/step")
+          .setRootEndpoint(rootEndpointId)
+          .increment("visits:1")
+          .read("stock:1")
+          .store();
+    }
+
+    assertThat(findTraces("visits:1")).hasSize(1);
+    assertThat(findTraces("stock:1")).hasSize(3);
+  }
+
+  @Test
   void knownSiteCausesNoLookup() {
     for (int id = 0; id < 20; id++) {
       startRequest("/balance").read("balance:" + id).store();
@@ -463,10 +477,28 @@ class ExampleServiceTest {
     private final long micros = System.currentTimeMillis() * 1000 + traceId;
     private final List<Event> events = new ArrayList<>();
     private final String endpoint;
+    private int rootEndpointId;
 
     Recorder(Protocol protocol, String endpoint, Bytes request, List<MessageLink> links) {
       this.endpoint = endpoint;
+      rootEndpointId = endpoint.hashCode();
       addEvent(EventKind.ENTRY, protocol, request, List.of(), links);
+    }
+
+    Recorder setRootEndpoint(int id) {
+      rootEndpointId = id;
+      return this;
+    }
+
+    Recorder increment(String key) {
+      Access access =
+          new Access(
+              new Resource(STORE, key, ""),
+              AccessType.INCREMENT,
+              ValueSummary.ofNumber(1),
+              ValueSummary.ofNumber(2));
+      addEvent(EventKind.COMMAND, Protocol.REDIS, Bytes.EMPTY, List.of(access), List.of());
+      return this;
     }
 
     Recorder read(String key) {
@@ -541,7 +573,7 @@ class ExampleServiceTest {
                   endpoint,
                   List.of(new CodeFrame("Shop", "step" + events.size(), "Shop.java", 1))),
               new Position(traceId, Label.of(events.size()), micros, micros, micros),
-              new TaskState(endpoint.hashCode(), false, 0, 0),
+              new TaskState(rootEndpointId, false, 0, 0),
               new Operation(protocol, "", request, Bytes.EMPTY, Completion.REPLIED),
               accesses,
               links));

@@ -1,9 +1,12 @@
 package io.raceproof.replay.experiment;
 
 import io.raceproof.oracle.outcome.Messages;
+import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.CodeFrame;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.Protocol;
+import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.stores.api.StoreDrivers;
 import java.util.HashSet;
@@ -21,6 +24,25 @@ final class ReaderPaths {
   static List<Trace> selectDistinct(List<Trace> traces) {
     Set<List<Step>> paths = new HashSet<>();
     return traces.stream().filter(trace -> paths.add(listSteps(trace))).toList();
+  }
+
+  /**
+   * Whether {@code trace} is a request or a delivery that only adds 1 to keys like {@code key}, as
+   * every request does to a metric.
+   */
+  static boolean onlyCounts(Trace trace, Resource key) {
+    String pattern = StoreDrivers.getPattern(key);
+    List<Access> accesses =
+        trace.events().stream()
+            .flatMap(event -> event.accesses().stream())
+            .filter(access -> StoreDrivers.getPattern(access.resource()).equals(pattern))
+            .toList();
+    return trace
+            .findRootEntry()
+            .filter(root -> root.operation().protocol() != Protocol.JOB)
+            .isPresent()
+        && !accesses.isEmpty()
+        && accesses.stream().allMatch(Access::isUnitIncrement);
   }
 
   private static List<Step> listSteps(Trace trace) {

@@ -175,7 +175,13 @@ public final class SandboxLaboratory implements Laboratory {
         unused -> {
           List<Trace> traces = readerSource.findReaders(List.of(key));
           probes.addReaders(traces);
-          return ReaderPaths.selectDistinct(traces).stream()
+          return ReaderPaths.selectDistinct(
+                  context.plan().ignoresOrderOf(key)
+                      ? traces.stream()
+                          .filter(trace -> !ReaderPaths.onlyCounts(trace, key))
+                          .toList()
+                      : traces)
+              .stream()
               .flatMap(
                   trace ->
                       trace

@@ -9,6 +9,7 @@ import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Protocol;
+import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.http.HttpBody;
 import io.raceproof.protocol.http.RecordedRequest;
@@ -40,6 +41,17 @@ class ReaderPathsTest {
 
     assertThat(ReaderPaths.selectDistinct(List.of(page, proxy, invoice)))
         .containsExactly(page, invoice);
+  }
+
+  @Test
+  void recognizesARequestThatOnlyCounts() {
+    Resource key = READ.accesses().get(0).resource();
+    TraceBuilder request =
+        new TraceBuilder(1, 0, 100).addAccess(10, AccessType.INCREMENT, "notes", 5);
+    assertThat(ReaderPaths.onlyCounts(request.build(), key)).isTrue();
+
+    request.addAccess(20, AccessType.READ, "notes", 5);
+    assertThat(ReaderPaths.onlyCounts(request.build(), key)).isFalse();
   }
 
   private static Event createQuery(String text) {
