@@ -108,7 +108,7 @@ final class ComparedSamples {
                 assumptions + ", which the recording does not show: ", verdict, REMEDY));
   }
 
-  private static RunContext assignCell(RunContext context, Placeholder cell, String value) {
+  static RunContext assignCell(RunContext context, Placeholder cell, String value) {
     List<Placeholder> assignment = List.of(new Placeholder(cell.cell(), List.of(value)));
     return context.withExtrapolatedSeed(
         new EditedSeed(

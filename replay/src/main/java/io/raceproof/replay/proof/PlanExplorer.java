@@ -14,6 +14,7 @@ import io.raceproof.stores.api.StoreSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -64,17 +65,21 @@ record PlanExplorer(
         raceListener.accept(
             new ReproducedRace(plan, options.reuse(), harmful.schedule(), harmful.result(), limit));
       }
-      return verdict.dismissesWitness()
-              && options.isFirstSearch()
-              && plan.liveSet().getScope() != Scope.RECORDED_ORDER
-          ? new ThresholdSearch(
+      if (!verdict.dismissesWitness()
+          || !options.isFirstSearch()
+          || plan.liveSet().getScope() == Scope.RECORDED_ORDER) {
+        return verdict;
+      }
+      Optional<Verdict> doubt = new AmbiguousCounters(context, options).findDoubt();
+      return doubt.isPresent()
+          ? doubt.get()
+          : new ThresholdSearch(
                   context,
                   options,
                   exploration.getHistory(),
                   recorded -> explorePlan(plan, options.withLimit(recorded)))
               .findVerdict()
-              .orElse(verdict)
-          : verdict;
+              .orElse(verdict);
     } catch (LiveSetGrewException e) {
       return explorePlan(plan, options);
     } catch (StateLeakException e) {
