@@ -15,3 +15,10 @@
 - **Tests:** `IssueOrderIT`, whose `t_unawaited`, `t_generated` and `t_outbox` were still `refuted` with only the first causes fixed, `IssueOrderTest`, and the case `finds/incidents/r47`.
 - **Cost:** One more search for a harmless pair with a possible order. A webhook that is answered with an error counts as retried, unless the status is 401, 403, 404 or 410.
 - **Left open:** A webhook that changes an existing record, and carries only ids of the first request, is taken for an independent request.
+
+## A cancellation that overtakes its timed-out step
+
+- **Found by:** a model tester (checkouts-2). A reservation timed out, its cancellation found nothing, and the reservation then landed. That was `refuted`.
+- **Cause:** A call without a reply had no expected order, because its retry may rightly come first.
+- **Fix:** Only a call to the same route is a retry. Anything else is expected after the timed-out call's write. A saga whose cancellation leaves a marker stays cleared, since its late step then does other work.
+- **Tests:** `IssueOrderTest`, and the cases `checked-cancel`, `sql-cancel` and `cancel-overtakes`, which are anomalies. The last had no finding because its flow never sent the cancellation. It does now.

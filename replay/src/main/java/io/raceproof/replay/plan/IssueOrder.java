@@ -124,7 +124,14 @@ record IssueOrder(Recording recording) {
     Event outside = inside.equals(first) ? second : first;
     Optional<Event> call = findCall(inside, branch.depth());
     if (call.filter(each -> each.operation().completion() != Completion.REPLIED).isPresent()) {
-      return Optional.empty();
+      // A retry may come first, but a compensation must follow the step that it undoes.
+      boolean retried =
+          findCall(outside, branch.depth())
+              .map(Events::describeRoute)
+              .equals(call.map(Events::describeRoute));
+      return retried || !Events.isWrite(inside)
+          ? Optional.empty()
+          : Optional.of(new BranchOrder(List.of(0, 1), endsBefore(outside, inside)));
     }
     if (Events.isWrite(inside) && !Events.isWrite(outside)) {
       return Optional.of(

@@ -2,9 +2,13 @@ package io.raceproof.replay.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.Operation;
+import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.event.ValueSummary;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,6 +54,39 @@ class IssueOrderTest {
     assertThat(listActors(write, read)).isEqualTo(reversed ? List.of(0, 1) : List.of());
     assertThat(order.listUncertainOrders(createBranches(write), write, read))
         .isEqualTo(reversed ? List.of() : List.of(List.of(0, 1)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"/cancel, true", "/reserve, false"})
+  void ordersTimedOutCallBeforeAnotherCallButNotBeforeItsRetry(String nextUri, boolean ordered) {
+    Event call = trace.addCall(110, 130, "/reserve", "").getLastEvent();
+    Event late =
+        trace
+            .addCallee(
+                "stock", new TraceBuilder(1, 111, 190).addAccess(180, AccessType.WRITE, "hold", 1))
+            .getLastEvent();
+    Event early =
+        trace
+            .addCall(140, 160, nextUri, "ok")
+            .addCallee(
+                "stock", new TraceBuilder(1, 141, 159).addAccess(150, AccessType.DELETE, "hold", 0))
+            .getLastEvent();
+    Operation sent = call.operation();
+    Event timedOut =
+        call.withOperation(
+            new Operation(
+                sent.protocol(), sent.target(), sent.request(), Bytes.EMPTY, Completion.TIMED_OUT));
+    Trace recorded =
+        new Trace(
+            1,
+            trace.build().events().stream()
+                .map(event -> event.equals(call) ? timedOut : event)
+                .toList());
+
+    assertThat(
+            new IssueOrder(new Recording(List.of(recorded)))
+                .listActors(createBranches(late), late, early))
+        .isEqualTo(ordered ? List.of(0, 1) : List.of());
   }
 
   /** The first request responds at 200, and the two clocks differ by at most 10 microseconds. */
