@@ -10,4 +10,5 @@
 - **Cost:** A correct flow whose consumer ignores a repeated hand-over is `inconclusive` until its key is declared `bookkeeping`.
 - **Maps and sets** (frameworks-15): Counting every addition would doubt each local cache, and counting new keys would miss an id that a job removes between two additions. A cache is used only by key, while a worker must traverse its map.
   So the agent counts additions to a map or set whose field some method iterates, copies or passes on. `OutsideWorkIT` has a map, a set and a cache, and the case is `pending-map`.
+- **A log's reader** (checkouts-3): Debezium's outbox deletes its row in the transaction that inserts it, so no cell shows two events. Such a row is a side effect too (`OutsideWorkIT`, and the case `log-outbox`).
 - **Left open:** A hand-over through a number or a library's own structure is not seen.

@@ -129,6 +129,21 @@ class ShownHarmTest {
         .isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({"charge, INCONCLUSIVE", "recompute, CLEARED", "mark, CLEARED"})
+  void doubtsAnItemThatTwoRequestsStoreIfAJobsWorkOnItAddsUp(String work, State expected) {
+    ModelLaboratory laboratory =
+        ModelLaboratory.of(
+            Map.of(),
+            "/pay?account=a7&tab=",
+            List.of("1", "1"),
+            (client, tab) -> ShopScenarios.queuePayment(client));
+    laboratory.setJob("due:a7", client -> ShopScenarios.takePayment(client, work));
+
+    assertThat(Judgments.getState(laboratory.judgeInterleavings(Declarations.NONE)))
+        .isEqualTo(expected);
+  }
+
   static ModelLaboratory createDeposits(Map<String, String> seed, String name) {
     return ModelLaboratory.of(
         seed,
@@ -198,6 +213,28 @@ class ShownHarmTest {
       }
       client.set("earnings:a7", 0);
       return "ok";
+    }
+
+    static String queuePayment(ModelClient client) {
+      if (client.get("paid:a7") == null) {
+        client.set("paid:a7", "true");
+        client.compareAndSet("due:a7", null, "open");
+      }
+      return "paid";
+    }
+
+    /** An item that is only marked keeps a second one from being stored. */
+    static String takePayment(ModelClient client, String work) {
+      if (work.equals("mark")
+          ? client.compareAndSet("due:a7", "open", "sent")
+          : client.getAndDelete("due:a7") != null) {
+        if (work.equals("recompute")) {
+          client.set("total:a7", 2500);
+        } else {
+          client.post("/charges", "account=a7", "");
+        }
+      }
+      return "";
     }
 
     static boolean passGuard(ModelClient client, String guard) {

@@ -20,6 +20,11 @@ public record SideEffect(Kind kind, String target) {
     /** A database notifies its listeners. The target is the statement. */
     NOTIFICATION,
     /** A task is scheduled as a job of its own. The target is the job's name. */
-    TIMER
+    TIMER,
+    /**
+     * A transaction inserts a row and deletes it, as for a reader of its log. The target is the
+     * table.
+     */
+    TRANSIENT_ROW
   }
 }

@@ -36,6 +36,8 @@ record SurplusEffects(List<List<SideEffect>> serialEffects) {
           case CALL -> "reach %s outside their traces, as by a client without a hook,";
           case NOTIFICATION -> "notify the database's listeners by `%s`";
           case TIMER -> "schedule a task of %s for later";
+          case TRANSIENT_ROW ->
+              "insert and delete a row of %s in one transaction, as for a reader of the log,";
           case FILE_LOCK -> "lock %s";
         };
     return new Verdict.Inconclusive(

@@ -23,12 +23,13 @@ import org.junit.jupiter.api.Test;
  */
 class OutsideWorkIT extends SqlFixFixture {
   private static final List<String> HAND_OFFS =
-      List.of("list", "queue", "map", "set", "timer", "notify", "trigger", "socket");
+      List.of("list", "queue", "map", "set", "timer", "logged", "notify", "trigger", "socket");
   private static final List<String> TWINS =
-      List.of("list-fixed", "notify-fixed", "local", "pool", "cache");
+      List.of("list-fixed", "notify-fixed", "logged-fixed", "local", "pool", "cache");
   private static final String ROUTINES =
       """
     CREATE TABLE leases (id BIGINT PRIMARY KEY, expires TIMESTAMPTZ NOT NULL);
+    CREATE TABLE events (id BIGSERIAL PRIMARY KEY, order_id BIGINT NOT NULL);
     CREATE FUNCTION has_ended(expires TIMESTAMPTZ) RETURNS boolean LANGUAGE sql STABLE RETURN expires < now();
     CREATE FUNCTION announce() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NOTIFY charges; RETURN NEW; END';
     CREATE TRIGGER announce AFTER UPDATE ON t_trigger FOR EACH ROW EXECUTE FUNCTION announce();

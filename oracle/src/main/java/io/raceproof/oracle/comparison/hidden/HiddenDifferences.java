@@ -68,7 +68,8 @@ public record HiddenDifferences(Comparison raw, Judge judge) {
                     .or(new SpuriousRejections(raw)::findViolation)
                     .map(judge::judgeViolation))
         .or(new ReversedReplacements(raw)::findDoubt)
-        .or(new SpuriousRejections(raw)::findDoubt);
+        .or(new SpuriousRejections(raw)::findDoubt)
+        .or(new MergedWorkItems(raw)::findDoubt);
   }
 
   /** A third party may have accepted a call that it did not answer with a success. */

@@ -14,6 +14,7 @@ import io.raceproof.oracle.outcome.Observer;
 import io.raceproof.oracle.outcome.StepAccess;
 import io.raceproof.oracle.outcome.Tokens;
 import io.raceproof.payload.DisplayText;
+import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.CodeFrame;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.KeyPattern;
@@ -171,6 +172,34 @@ public record Probes(Comparison comparison) {
                     streamProbes(cell, reader -> new Healing(comparison).isDue(reader.period()))
                         .filter(
                             job -> !job.own && new JobRecurrence(comparison).recursOn(job, cell))));
+  }
+
+  /**
+   * As {@link #streamContinuations(List)}, for the jobs whose examples change keys like that of
+   * {@code cell}.
+   */
+  public Stream<Continuation> streamChangingJobs(Cell cell) {
+    Resource key = comparison.findConcreteKey(cell);
+    return streamContinuations(
+        listReaders(cell).stream()
+            .filter(
+                reader ->
+                    reader.period() != null
+                        || reader
+                            .trace()
+                            .findRootEntry()
+                            .filter(root -> root.operation().protocol() == Protocol.JOB)
+                            .isPresent())
+            .filter(
+                reader ->
+                    reader.trace().events().stream()
+                        .flatMap(event -> event.accesses().stream())
+                        .anyMatch(
+                            access ->
+                                access.type() != AccessType.READ
+                                    && comparison.haveSamePattern(
+                                        access.resource().withoutField(), key)))
+            .flatMap(reader -> bindReader(reader, cell).stream()));
   }
 
   private Stream<Continuation> streamContinuations(Stream<BoundProbe> probes) {
