@@ -222,6 +222,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | peak-2 | `status` is silent or wrong while no window is decided | Fixed | `LeaderLoadTest` | [status-silent-on-stalled-windows](bugs/status-silent-on-stalled-windows.md) |
 | peak-3 | Collectors are admitted several times at a start | Fixed | `LeaderLoadTest` | [collector-added-repeatedly](bugs/collector-added-repeatedly.md). The cause was read from the code |
 | speedups-1 | A rerun clears a wrong fix that fails only on a cache miss | Fixed | `RerunIT`, `LazyLoadsTest`, `finds/slices/lazy-lock`, `finds/slices/cold-lock` | [lazy-load-cleared-a-wrong-fix](bugs/lazy-load-cleared-a-wrong-fix.md) |
+| speedups-2 | A lost update that the next request repairs from a note in memory is reported | Open | `open/slices/next-repair` | |
 | peak-4 | Emitters try a lost zone's collectors in turn, and are late for a minute | Fixed | `ZoneTest`, `CollectorRotationTest`, `SocketTransportTest` | [emitters-walked](bugs/emitters-walked-through-a-lost-zone.md) |
 | peak-5 | A collector that died long ago blocks replays at the next failure | Fixed | `ReplacedCollectorTest` | [replaced-collector](bugs/replaced-collector-blocked-replays.md) |
 | peak-6 | A replay that starts 32 processes can fail in a sort | Fixed | None | [sort-by-a-changing-key](bugs/sort-by-a-changing-key.md) |
@@ -452,7 +453,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | check-13 | No test covers the choice of the leader's bulk queues, `CpuSaturation`, or the analysis backlog's bound in seconds | Open | None | [review-of-controller-tests](review-of-controller-tests.md) |
 | check-14 | A reader's probe that gets no response gives a false report | Fixed | `ProbeRunnerTest` | [unanswered-probe](bugs/unanswered-probe.md) |
 | check-15 | A run may end while a process opens its first store connection | Open | None | [unanswered-probe](bugs/unanswered-probe.md) |
-| check-16 | A real bug, `artworkreferences`, was refuted in one of two runs | Open | `corpus/verify --set 6` | The cause is not shown |
+| check-16 | A real bug, `artworkreferences`, was refuted in one of two runs | Fixed | `AmbiguousCountersTest` | [ambiguous-counter-seed](bugs/ambiguous-counter-seed.md). The cause of that run is inferred |
 | check-17 | At a load average near 300, late batches left 16 of 45 bugs `incomplete` | Open | `corpus/verify --set 5` | [late-seals-on-saturated-cores](bugs/late-seals-on-saturated-cores.md). Two multipliers are fixed (`TimeSlicerTest`, `EmitterSessionTest`). The CPU time of a cold start remains |
 | upgrades-1 | A fixed report is reopened and posted if the callee that fixed it cannot start | Fixed | `SliceSearchTest`, `finds/rollout/callee-refused-pull`, `finds/rollout/callee-start-failure`, `finds/rollout/hung-registry` | [rerun-with-a-stubbed-callee](bugs/rerun-with-a-stubbed-callee.md) |
 | upgrades-2 | Accepting one outcome marks another harm of the same run `fixed` | Fixed | `AcceptedOutcomeTest`, `finds/operator/accepted-bonus-fixes-loss` | [accepted-outcome-hides-harm](bugs/accepted-outcome-hides-harm.md) |
@@ -476,6 +477,9 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | frameworks-14 | The row in PostgreSQL's error stays in clear in a response | Fixed | `FailClosedTest` | [failing-row-in-a-response](bugs/failing-row-in-a-response.md) |
 | frameworks-15 | A double charge that a map hands to a job is refuted | Fixed | `OutsideWorkIT`, `finds/frameworks/pending-map` | [work-outside-the-trace](bugs/work-outside-the-trace.md) |
 | frameworks-16 | A short lease whose end a PostgreSQL routine or view tests by `now()` is `fixed` | Fixed | `OutsideWorkIT`, `finds/frameworks/routine-lease` | [database-clock-stands-still](bugs/database-clock-stands-still.md) |
+| checkouts-1 | A duplicate whose work item a job takes between the two writes is `refuted` | Fixed | `ShownHarmTest` | [merged-work-items](bugs/merged-work-items.md) |
+| checkouts-2 | A cancellation that overtakes its timed-out step is `refuted` | Fixed | `IssueOrderTest` | [expected-order](bugs/expected-order.md) |
+| checkouts-3 | A double charge through an outbox row that its own transaction deletes is `refuted` | Fixed | `OutsideWorkIT` | [work-outside-the-trace](bugs/work-outside-the-trace.md) |
 | overload-1 | An inconclusive recheck leaves a refunded duplicate a report | Fixed | `RecheckTest`, `finds/history/paused-recheck` | [refund-search-comes-too-late](bugs/refund-search-comes-too-late.md) |
 | overload-3 | After a controller outage of over two minutes, its double charges are only anomalies | Fixed | `RetentionTest`, `finds/history/controller-outage` | [refund-search-comes-too-late](bugs/refund-search-comes-too-late.md) |
 | upgrades-7 | A double charge that waits 105 s in the queue before the switch to format 5 is only an anomaly | No possible fix | `open/operator/charge-queued-in-upgrade` | [refund-search-comes-too-late](bugs/refund-search-comes-too-late.md) |
