@@ -419,7 +419,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | fixes-15 | The replay queue follows only the leader's free disk space, and kept candidates and proofs follow none | Open | None | [candidates-fill-the-disk](bugs/candidates-fill-the-disk.md) |
 | fixes-16 | Two cluster histories that both began on a release up to `16e159c7` cannot be told apart | Open | None | [cluster-history](cluster-history.md) |
 | fixes-17 | A command without a `revision` can apply late if a proxy holds it | Open | None | [repeated-command](bugs/repeated-command.md) |
-| fixes-18 | A refund inside a declared gap is not seen, so the report stays | Open | None; `finds/history/refund-inside-gap` passes | [refund-in-a-gap](bugs/refund-in-a-gap.md). Fixed (`RecheckTest`), except for a service's first call to the host in a gap of unknown events, and a gap of which a new leader never hears |
+| fixes-18 | A refund inside a declared gap is not seen, so the report stays | Open | None; `finds/history/refund-inside-gap` passes | [refund-in-a-gap](bugs/refund-in-a-gap.md). Fixed (`RecheckTest`), except for a service's first call to the host in a gap of unknown events, and a gap just before an outage of all controllers |
 | fixes-19 | Of one class's duplicates within a minute, only the last is replayed | Open | None | [backoff-after-refunds](bugs/backoff-after-refunds.md) |
 | fixes-20 | A reader that cannot run in the sandbox is assumed to repair nothing | Open | None | [failed-experiment-means-no](bugs/failed-experiment-means-no.md) |
 | fixes-21 | An unprobed Redis key counts as persistent if only another service sets its expiry | Open | None | [failed-experiment-means-no](bugs/failed-experiment-means-no.md) |

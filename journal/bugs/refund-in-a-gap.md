@@ -16,7 +16,7 @@
 
   | Question | Source |
   |---|---|
-  | Is it after this call's reply? | The leader keeps each service's lossy seconds |
+  | Is it after this call's reply? | The controllers store each service's lossy seconds |
   | Can it include a call to a third party? | The emitter knows that of every event that it drops or samples out, and its gap says so. Crashes, the kill switch, hook failures and earlier agents are unknown |
   | Can this service call that host? | The roster keeps the hosts that each service has ever called, also by `GET` and also while sampled out. The catalog's settings, a shared key or queue, and unknown key patterns count too. This is the standard by which a silent emitter spoils windows |
 
@@ -25,5 +25,5 @@
   Sending hashes of a call's words instead was rejected: short hashes match by chance at 50 calls/s, and long ones reveal card numbers.
 - **Formats:** No version rises. A callee is one of 256 destination ids, and a gap's statement is a destination id among its patterns, which earlier collectors ignore.
 - **Cost:** A real double charge is only an anomaly until it recurs, if an instance of a possible caller is killed within `max_staleness`. Under sampling, endpoints with such calls save no agent CPU. Neither was measured at full size.
-- **Open:** A service's first call to the host, if a crash or the kill switch loses it and nothing else links the two. A new leader knows only the gaps of the last 52 s. Calls of `3e4ec1ee` agents to a third party are still sought in 512 batches.
+- **Open:** A service's first call to the host, if a crash or the kill switch loses it and nothing else links the two. A gap in the last 10 s before an outage of all controllers of 52 to 105 s is forgotten. Calls of `3e4ec1ee` agents to a third party are still sought in 512 batches.
 - **Tests:** `RecheckTest.gapLeavesTheRefundUnknownOnlyIfItMayHideACallToTheProvider`, `EmitterSessionTest.samplingKeepsOutsideWritesUpToARateAndItsGapSaysSo`, `SampledOutTest`, `SealAggregatorTest`, `WitnessLookupTest`, `OffsettingCallTest`. The cases are `finds/history/refund-inside-gap` and `finds/history/unrelated-gap`.

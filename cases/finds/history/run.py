@@ -14,7 +14,7 @@ SCRIPT_DIRECTORY = pathlib.Path(__file__).resolve().parent
 
 
 def list_cases():
-    for file_name in ("shop_cases.py", "core_cases.py", "shop_soak.py", "overload_cases.py"):
+    for file_name in ("shop_cases.py", "core_cases.py", "shop_soak.py", "overload_cases.py", "lifecycle_cases.py"):
         for node in ast.parse((SCRIPT_DIRECTORY / file_name).read_text()).body:
             if isinstance(node, ast.FunctionDef) and node.decorator_list:
                 yield node.name.removeprefix("run_").replace("_", "-"), ast.get_docstring(node)
@@ -35,8 +35,8 @@ def run_case(options):
         import shop_cases
         import shop_harness
         import overload_harness
-        import core_cases, overload_cases, shop_soak  # register their cases
-        is_overload_case = shop_cases.CASES[options.case].__module__ == overload_cases.__name__
+        import core_cases, lifecycle_cases, overload_cases, shop_soak  # register their cases
+        is_overload_case = shop_cases.CASES[options.case].__module__ in (overload_cases.__name__, lifecycle_cases.__name__)
         shop = (overload_harness.LoadedShop if is_overload_case else shop_harness.Shop)(product, shop_build.build_jar(directory / "build"), directory, options.base_port)
         shop.seed, shop.seconds = options.seed, options.seconds
         bug = shop_cases.CASES[options.case](shop, options.control)

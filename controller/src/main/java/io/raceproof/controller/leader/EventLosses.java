@@ -1,5 +1,7 @@
 package io.raceproof.controller.leader;
 
+import io.raceproof.controller.state.ControllerState;
+import io.raceproof.controller.state.LostRanges;
 import io.raceproof.controller.state.Roster;
 import io.raceproof.protocol.cluster.ServiceLoss;
 import io.raceproof.protocol.cluster.WindowDefect;
@@ -7,83 +9,84 @@ import io.raceproof.protocol.config.Configuration;
 import io.raceproof.protocol.config.ServiceEntry;
 import io.raceproof.protocol.witness.MissingEvidence;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.concurrent.TimeUnit;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The recent seconds of which a service's events will never arrive. Collectors list a defect for
- * less time than a search may cover. Callers hold the state's lock.
- */
+/** Turns the collectors' defects into the losses of services. Callers hold the state's lock. */
 final class EventLosses {
-  private final Map<String, NavigableSet<Long>> eventSecondsByService = new TreeMap<>();
+  private static final long SECOND_MICROS = 1_000_000;
 
-  /** Those of the seconds in which a call to a third party may be lost. */
-  private final Map<String, NavigableSet<Long>> callSecondsByService = new TreeMap<>();
+  private EventLosses() {}
 
-  /** Adds {@code defects}, and retains the time from {@code fromMicros} to {@code nowMicros}. */
-  void addDefects(List<WindowDefect> defects, Roster roster, long fromMicros, long nowMicros) {
-    for (WindowDefect defect : defects) {
-      if (isFinal(defect)) {
-        List<Long> seconds =
-            LongStream.rangeClosed(
-                    toSecond(Math.max(defect.startMicros(), fromMicros)),
-                    toSecond(Math.min(defect.endMicros(), nowMicros)))
-                .boxed()
-                .toList();
-        for (String service : listServices(defect, roster)) {
-          eventSecondsByService.computeIfAbsent(service, unused -> new TreeSet<>()).addAll(seconds);
-          if (!defect.keepsCalls()) {
-            callSecondsByService
-                .computeIfAbsent(service, unused -> new TreeSet<>())
-                .addAll(seconds);
-          }
-        }
-      }
-    }
-    for (var secondsByService : List.of(eventSecondsByService, callSecondsByService)) {
-      secondsByService.values().forEach(seconds -> seconds.headSet(toSecond(fromMicros)).clear());
-      secondsByService.values().removeIf(Set::isEmpty);
-    }
+  /** Lists the final ones of {@code defects} that the state lacks, widened to whole seconds. */
+  static List<LostRanges.Range> listNewRanges(ControllerState state, List<WindowDefect> defects) {
+    return defects.stream()
+        .filter(EventLosses::isFinal)
+        .flatMap(defect -> streamRanges(defect, state.getRoster()))
+        .distinct()
+        .filter(range -> !state.getLaterCalls().getLosses().containsRange(range))
+        .toList();
   }
 
-  /** {@code silentServices} count as having lost everything through {@code throughMicros}. */
-  List<ServiceLoss> listLosses(
+  static Stream<LostRanges.Range> streamRanges(WindowDefect defect, Roster roster) {
+    long fromMicros = defect.startMicros() - Math.floorMod(defect.startMicros(), SECOND_MICROS);
+    long throughMicros =
+        defect.endMicros() == Long.MAX_VALUE
+            ? Long.MAX_VALUE
+            : defect.endMicros()
+                - Math.floorMod(defect.endMicros(), SECOND_MICROS)
+                + SECOND_MICROS
+                - 1;
+    return defect
+        .streamEmitterIds()
+        .flatMap(id -> roster.findEntry(id).stream())
+        .map(
+            entry ->
+                new LostRanges.Range(
+                    entry.registration().origin().service(),
+                    fromMicros,
+                    throughMicros,
+                    defect.keepsCalls()));
+  }
+
+  /** Summarizes, by service, the parts of {@code ranges} between the two times. */
+  static List<ServiceLoss> listLosses(
+      Stream<LostRanges.Range> ranges,
       long fromMicros,
       long throughMicros,
-      Set<String> silentServices,
       Roster roster,
       Configuration configuration) {
+    Map<String, Long> eventMicros = new TreeMap<>();
+    Map<String, Long> callMicros = new HashMap<>();
+    ranges
+        .filter(range -> range.fromMicros() <= throughMicros && range.throughMicros() >= fromMicros)
+        .forEach(
+            range -> {
+              long lastMicros = Math.min(range.throughMicros(), throughMicros);
+              eventMicros.merge(range.service(), lastMicros, Math::max);
+              if (!range.keepsCalls()) {
+                callMicros.merge(range.service(), lastMicros, Math::max);
+              }
+            });
     List<ServiceLoss> losses = new ArrayList<>();
-    Set<String> services = new TreeSet<>(eventSecondsByService.keySet());
-    services.addAll(silentServices);
-    for (String service : services) {
-      boolean silent = silentServices.contains(service);
-      long eventMicros =
-          silent
-              ? throughMicros
-              : findLastMicros(eventSecondsByService.get(service), throughMicros);
-      long callMicros =
-          silent ? throughMicros : findLastMicros(callSecondsByService.get(service), throughMicros);
-      if (callMicros >= fromMicros) {
-        losses.add(
-            new ServiceLoss(
-                service,
-                eventMicros,
-                callMicros,
-                roster.getPatternIds(service),
-                listSettings(configuration.services().get(service))));
-      } else if (eventMicros >= fromMicros) {
-        losses.add(new ServiceLoss(service, eventMicros, Long.MIN_VALUE, Set.of(), List.of()));
-      }
-    }
+    eventMicros.forEach(
+        (service, lastMicros) -> {
+          Long lastCallMicros = callMicros.get(service);
+          losses.add(
+              lastCallMicros == null
+                  ? new ServiceLoss(service, lastMicros, Long.MIN_VALUE, Set.of(), List.of())
+                  : new ServiceLoss(
+                      service,
+                      lastMicros,
+                      lastCallMicros,
+                      roster.getPatternIds(service),
+                      listSettings(configuration.services().get(service))));
+        });
     return losses;
   }
 
@@ -94,29 +97,10 @@ final class EventLosses {
         .toList();
   }
 
-  /** Returns the end of the last of {@code seconds} that starts by {@code throughMicros}. */
-  private static long findLastMicros(@Nullable NavigableSet<Long> seconds, long throughMicros) {
-    Long second = seconds == null ? null : seconds.floor(toSecond(throughMicros));
-    return second == null ? Long.MIN_VALUE : TimeUnit.SECONDS.toMicros(second + 1) - 1;
-  }
-
-  static List<String> listServices(WindowDefect defect, Roster roster) {
-    return defect
-        .streamEmitterIds()
-        .flatMap(id -> roster.findEntry(id).stream())
-        .map(entry -> entry.registration().origin().service())
-        .distinct()
-        .toList();
-  }
-
   /** An unsealed time has an end once its emitter is retired. */
   private static boolean isFinal(WindowDefect defect) {
     MissingEvidence.Cause cause = defect.evidence().cause();
-    return cause == MissingEvidence.Cause.GAP
-        || (cause == MissingEvidence.Cause.UNSEALED && defect.endMicros() != Long.MAX_VALUE);
-  }
-
-  private static long toSecond(long micros) {
-    return TimeUnit.MICROSECONDS.toSeconds(micros);
+    return (cause == MissingEvidence.Cause.GAP || cause == MissingEvidence.Cause.UNSEALED)
+        && defect.endMicros() != Long.MAX_VALUE;
   }
 }

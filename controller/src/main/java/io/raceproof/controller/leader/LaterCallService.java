@@ -4,6 +4,7 @@ import io.raceproof.controller.state.ControllerState;
 import io.raceproof.controller.state.EpochMicros;
 import io.raceproof.controller.state.KeptCandidate;
 import io.raceproof.controller.state.LaterCallTable;
+import io.raceproof.controller.state.LostRanges;
 import io.raceproof.controller.state.Recheck;
 import io.raceproof.controller.state.SignatureHistory;
 import io.raceproof.controller.state.StateCommand;
@@ -23,8 +24,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -58,7 +57,11 @@ public final class LaterCallService {
   /** A call may precede the end of its witness by this much. */
   private static final long MAX_RACE_MICROS = 120_000_000;
 
+  /** The search of an effect that ends this soon after its witness need not be repeated. */
+  private static final long MAX_EFFECT_DELAY_MICROS = 1_000_000;
+
   private static final int MAX_DROP_COUNT = 256;
+  private static final int MAX_SAVED_RANGE_COUNT = 2048;
 
   /** The caller checks between these rounds that it still leads. */
   private static final int MAX_SEARCH_COUNT = 32;
@@ -70,8 +73,7 @@ public final class LaterCallService {
   /** By occurrence, when a failed search may run again. */
   private final Map<String, Long> retryMicros = new HashMap<>();
 
-  private final EventLosses losses = new EventLosses();
-  private long lossesReadMicros;
+  private long lossesSavedMicros;
 
   /** Looks the calls up on the collectors. */
   public interface Searcher {
@@ -111,6 +113,10 @@ public final class LaterCallService {
     Duration maxStaleness = configuration.get().declarations().maxStaleness();
     long nowMicros = access.callLocked(state -> EpochMicros.of(coverage.getClusterTime()));
     retryMicros.values().removeIf(micros -> micros <= nowMicros);
+    if (Math.abs(nowMicros - lossesSavedMicros) >= LOSS_INTERVAL_MICROS) {
+      saveLosses(nowMicros - TimeUnit.MICROSECONDS.convert(maxStaleness) - 2 * MAX_WAIT_MICROS);
+      lossesSavedMicros = nowMicros;
+    }
     List<StateCommand> drops = new ArrayList<>();
     Optional<DueSearch> selected =
         access.callLocked(state -> selectSearch(state, maxStaleness, nowMicros, drops));
@@ -134,7 +140,13 @@ public final class LaterCallService {
     byte[] content = access.readBlob(due.search.candidate());
     try {
       Candidate candidate = CompressedJson.decodeValue(content, Candidate.class);
-      return searcher.searchCalls(candidate, due.known, due.complete, due.losses);
+      List<LaterCalls> results =
+          searcher.searchCalls(candidate, due.known, due.complete, due.losses);
+      return results.stream()
+              .anyMatch(
+                  calls -> calls.repliedMicros() > due.search.endMicros() + MAX_EFFECT_DELAY_MICROS)
+          ? results.stream().map(calls -> calls.withCompletion(false)).toList()
+          : results;
     } catch (FormatException malformed) {
       LOG.warn(
           "Cannot search the later calls of {}: {}",
@@ -147,9 +159,6 @@ public final class LaterCallService {
   private Optional<DueSearch> selectSearch(
       ControllerState state, Duration maxStaleness, long nowMicros, List<StateCommand> drops) {
     long stalenessMicros = TimeUnit.MICROSECONDS.convert(maxStaleness.plus(DELIVERY_DELAY));
-    if (Math.abs(nowMicros - lossesReadMicros) >= LOSS_INTERVAL_MICROS) {
-      readLosses(state, stalenessMicros, nowMicros);
-    }
     Arrivals arrivals = null;
     for (LaterCallTable.Search search : state.getLaterCalls().listPending()) {
       long deadlineMicros = search.endMicros() + stalenessMicros;
@@ -171,24 +180,23 @@ public final class LaterCallService {
               || (nowMicros >= deadlineMicros
                   && arrivals.coversRange(search.endMicros(), lastCallMicros));
       if (periodic || complete || search.searchedMicros() < deadlineMicros) {
-        readLosses(state, stalenessMicros, nowMicros);
-        Set<String> silentServices = new TreeSet<>();
+        List<LostRanges.Range> ranges =
+            new ArrayList<>(state.getLaterCalls().getLosses().listRanges());
+        ranges.addAll(EventLosses.listNewRanges(state, coverage.listDefects(state)));
         if (expired) {
           arrivals.outstandingBatches.stream()
-              .filter(defect -> defect.overlapsRange(search.endMicros(), lastCallMicros))
-              .forEach(
-                  defect ->
-                      silentServices.addAll(EventLosses.listServices(defect, state.getRoster())));
+              .flatMap(defect -> EventLosses.streamRanges(defect, state.getRoster()))
+              .forEach(ranges::add);
         }
         return Optional.of(
             new DueSearch(
                 search,
                 state.getLaterCalls().getResults(search.occurrenceId()),
                 complete,
-                losses.listLosses(
+                EventLosses.listLosses(
+                    ranges.stream(),
                     search.endMicros() - MAX_RACE_MICROS,
                     lastCallMicros,
-                    silentServices,
                     state.getRoster(),
                     configuration.get())));
       }
@@ -196,13 +204,20 @@ public final class LaterCallService {
     return Optional.empty();
   }
 
-  private void readLosses(ControllerState state, long stalenessMicros, long nowMicros) {
-    lossesReadMicros = nowMicros;
-    losses.addDefects(
-        coverage.listDefects(state),
-        state.getRoster(),
-        nowMicros - stalenessMicros - 2 * MAX_WAIT_MICROS,
-        nowMicros);
+  /** A later leader may run a search after the collectors have stopped listing its defects. */
+  private void saveLosses(long retainedMicros) throws IOException {
+    List<LostRanges.Range> ranges =
+        access.callLocked(
+            state ->
+                state.hasFormat(5)
+                    ? EventLosses.listNewRanges(state, coverage.listDefects(state))
+                    : List.of());
+    for (int start = 0; start < ranges.size(); start += MAX_SAVED_RANGE_COUNT) {
+      access.commitCommand(
+          new StateCommand.SaveLosses(
+              ranges.subList(start, Math.min(ranges.size(), start + MAX_SAVED_RANGE_COUNT)),
+              retainedMicros));
+    }
   }
 
   /** Whether the candidate may still be replayed. */
@@ -213,8 +228,8 @@ public final class LaterCallService {
             history.stream()
                 .flatMap(found -> found.listKeptCandidates().stream())
                 .map(KeptCandidate::job),
-            history.flatMap(found -> found.findReport(state.getReports())).stream()
-                .flatMap(report -> state.getReports().listGroup(report.getGroupId()).stream())
+            // A fix removes the signatures of a report, which a rollback reopens.
+            state.getReports().listReports().stream()
                 .flatMap(variant -> variant.listRechecks().stream())
                 .map(Recheck::job))
         .flatMap(jobs -> jobs)

@@ -147,6 +147,8 @@ final class RetryService implements ReaderRegistry {
                 .add(
                     hasUntestedRepair(state, history, kept, sampledBefore)
                             || hasRegainedReaders(state, kept)
+                            || (kept.reason().equals(KeptCandidate.EARLY_OFFSET_REASON)
+                                && state.getLaterCalls().rulesOutOffset(kept.job().witness()))
                         ? kept.withStage(KeptCandidate.Stage.RETRY_DUE)
                         : kept);
           }

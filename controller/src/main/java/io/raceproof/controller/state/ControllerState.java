@@ -296,6 +296,8 @@ public final class ControllerState implements ReplicatedState {
       replays.updateRechecks(update);
     } else if (command instanceof StateCommand.SaveLaterCalls save) {
       getLaterCalls().saveSearch(save);
+    } else if (command instanceof StateCommand.SaveLosses save) {
+      getLaterCalls().getLosses().saveLosses(save);
     } else if (command instanceof StateCommand.ApplyOnce once) {
       if (getRevisions().getStatus(once.request()) == RevisionTable.Status.UNCHANGED) {
         getRevisions().recordChange(once.request(), once.at());

@@ -10,7 +10,8 @@ import java.util.Map;
  *
  * @param state {@code INCONCLUSIVE}, {@code BENIGN}, or {@code CONFIRMED} for a proof that {@link
  *     Report#isRevisable}
- * @param reason for {@code CONFIRMED}, empty unless its replay lacked the examples of collectors
+ * @param reason for {@code CONFIRMED}, empty unless its replay lacked the examples of collectors,
+ *     or a complete search for later calls
  * @param remedy empty unless {@code state} is {@code INCONCLUSIVE}
  */
 public record KeptCandidate(
@@ -21,6 +22,9 @@ public record KeptCandidate(
     Map<String, Long> buildFingerprints,
     ReplayInputs inputs,
     Stage stage) {
+  /** A call has followed one effect so far, and may yet follow the others, as a capture does. */
+  public static final String EARLY_OFFSET_REASON = "the search for later calls was not complete";
+
   /**
    * An inconclusive anomaly is retried once when another of its class is decided, in case its
    * failure was transient.

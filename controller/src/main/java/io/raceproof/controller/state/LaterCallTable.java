@@ -5,12 +5,10 @@ import io.raceproof.protocol.cluster.LaterCalls;
 import io.raceproof.protocol.event.EventId;
 import io.raceproof.protocol.witness.Witness;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -28,11 +26,13 @@ public final class LaterCallTable {
   private final Map<String, Search> pending = new LinkedHashMap<>();
   private final Map<String, List<LaterCalls>> results = new LinkedHashMap<>();
 
+  private final LostRanges losses = new LostRanges();
+
   /**
    * A search that is not complete.
    *
    * @param candidate is not kept for this search
-   * @param endMicros that of the witness
+   * @param endMicros that of the witness, or of the last effect once a search has found it
    * @param searchedMicros the time of the last search, or at first {@code endMicros}
    * @param lowPriority whether only a repeated call suggests a race, as in many harmless conflicts
    */
@@ -69,12 +69,19 @@ public final class LaterCallTable {
   }
 
   private Optional<String> findOffsettingRoute(Witness witness) {
-    return getResults(witness).stream()
-        .collect(Collectors.groupingBy(LaterCalls::routeHash))
-        .values()
-        .stream()
-        .flatMap(duplicates -> LaterCalls.findOffsettingRoute(duplicates).stream())
-        .min(Comparator.naturalOrder());
+    return LaterCalls.findOffsettingRoute(getResults(witness));
+  }
+
+  /** Whether a complete search has found that nothing offsets an effect of {@code witness}. */
+  public boolean rulesOutOffset(Witness witness) {
+    List<LaterCalls> found = getResults(witness);
+    return !found.isEmpty()
+        && found.stream().allMatch(LaterCalls::complete)
+        && describePossibleOffset(witness).isEmpty();
+  }
+
+  public LostRanges getLosses() {
+    return losses;
   }
 
   public List<LaterCalls> getResults(Witness witness) {
@@ -149,7 +156,9 @@ public final class LaterCallTable {
               search.occurrenceId(),
               search.signatureId(),
               search.candidate(),
-              search.endMicros(),
+              command.results().stream()
+                  .mapToLong(LaterCalls::repliedMicros)
+                  .reduce(search.endMicros(), Math::max),
               command.searchedMicros(),
               search.lowPriority()));
     }

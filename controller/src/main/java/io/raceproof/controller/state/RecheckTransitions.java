@@ -110,7 +110,11 @@ final class RecheckTransitions {
       StateCommand.ConfirmJob command,
       Finished finished) {
     if (!finished.reports.isEmpty() || added.assessment() == null || !added.isProven()) {
+      boolean wasListed = report.isPreview() && report.isProven();
       report.addProof(added, command, hasFormat3, finished.disputed.contains(report));
+      if (hasFormat5 && wasListed && !report.isProven()) {
+        report.getEvidence().markWithdrawn();
+      }
       return;
     }
     ReportEvidence evidence = report.getEvidence();
@@ -201,11 +205,13 @@ final class RecheckTransitions {
     ReportEvidence evidence = report.getEvidence();
     Witness witness = evidence.findNextRecheck().orElseThrow().job().witness();
     evidence.removeWitness(witness);
-    if (!report.isProven()) {
+    // A rollback reopens a fixed report with the proof that it has.
+    boolean fixed = hasFormat5 && report.isFixed() && report.getProof().isProven();
+    if (!report.isProven() && !fixed) {
       if (report.isDisputed()) {
         evidence.clearOccurrences();
       }
-    } else if (report.isDisputed() || report.restsOn(witness)) {
+    } else if (report.isDisputed() || report.getProof().witness().equals(witness)) {
       Optional<Report.ProofSummary> upheld = evidence.findUpheldProof();
       if (evidence.findNextRecheck().isPresent()) {
         evidence.markDisputed();

@@ -314,8 +314,8 @@ final class ReplayTransitions {
     if (hasFormat4) {
       removeUnprovenRetries(history);
     }
-    signatures.updateHistory(
-        history, () -> history.recordProof(job, command, shownWitness, hasFormat5));
+    String doubt = laterCalls == null ? "" : findDoubt(job, assessment, laterCalls);
+    signatures.updateHistory(history, () -> history.recordProof(job, command, shownWitness, doubt));
     history.attachReport(addProof(job, command, rechecks.applyAssessment(job, assessment)));
     closePreview(job, "it proved another outcome");
     for (Job queued : jobs.listGroupJobs(history.getId())) {
@@ -323,6 +323,16 @@ final class ReplayTransitions {
         jobs.removeJob(queued);
       }
     }
+  }
+
+  /** Returns why a later replay may witness this proof, or an empty string. */
+  private String findDoubt(Job job, @Nullable Assessment assessment, LaterCallTable searches) {
+    if (assessment != null && assessment.offset()) {
+      searches.addSearch(job);
+      boolean searched = signatures.isRetry(job) && searches.rulesOutOffset(job.witness());
+      return searched ? "" : KeptCandidate.EARLY_OFFSET_REASON;
+    }
+    return Assessment.lacksReaders(assessment) ? Assessment.ABSENT_READERS_REASON : "";
   }
 
   /**

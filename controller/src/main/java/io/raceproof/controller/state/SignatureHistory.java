@@ -379,12 +379,12 @@ public final class SignatureHistory {
     }
   }
 
-  /** Keeps the candidate of {@code shownWitness}, whose key a declaration may treat otherwise. */
+  /**
+   * Keeps the candidate of {@code shownWitness}, whose key a declaration may treat otherwise.
+   * {@code doubt} is the {@link KeptCandidate#reason}.
+   */
   void recordProof(
-      Job job,
-      StateCommand.ConfirmJob command,
-      @Nullable Witness shownWitness,
-      boolean hasFormat5) {
+      Job job, StateCommand.ConfirmJob command, @Nullable Witness shownWitness, String doubt) {
     ClassHistory history = getClassHistory(job.witness());
     classes.remove(history);
     classes.add(history.withReplay(command.at().toEpochMilli(), /* undecided= */ false));
@@ -396,9 +396,7 @@ public final class SignatureHistory {
           new KeptCandidate(
               job,
               FindingState.CONFIRMED,
-              hasFormat5 && Assessment.lacksReaders(command.proof().assessment())
-                  ? Assessment.ABSENT_READERS_REASON
-                  : "",
+              doubt,
               "",
               command.buildFingerprints(),
               command.inputs(),

@@ -71,6 +71,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = StateCommand.MergeReport.class, name = "merge_report"),
   @JsonSubTypes.Type(value = StateCommand.MergeSignature.class, name = "merge_signature"),
   @JsonSubTypes.Type(value = StateCommand.SaveLaterCalls.class, name = "save_later_calls"),
+  @JsonSubTypes.Type(value = StateCommand.SaveLosses.class, name = "save_losses"),
   @JsonSubTypes.Type(value = StateCommand.ApplyBatch.class, name = "apply_batch"),
   @JsonSubTypes.Type(value = StateCommand.UpgradeFormat.class, name = "upgrade_format"),
   @JsonSubTypes.Type(value = StateCommand.MarkAnnounced.class, name = "mark_announced")
@@ -254,6 +255,11 @@ public sealed interface StateCommand {
   /** Ends the search if all {@code results} are complete, or there are none. Needs format 5. */
   record SaveLaterCalls(String occurrenceId, List<LaterCalls> results, long searchedMicros)
       implements StateCommand {}
+
+  /**
+   * Adds {@code ranges}, and drops those that end before {@code retainedMicros}. Needs format 5.
+   */
+  record SaveLosses(List<LostRanges.Range> ranges, long retainedMicros) implements StateCommand {}
 
   /** A record of another history, which replaces none of this one. Needs format 5. */
   sealed interface MergeRecord extends StateCommand {}

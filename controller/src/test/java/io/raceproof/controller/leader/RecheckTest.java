@@ -215,6 +215,9 @@ class RecheckTest {
                       true,
                       Set.of(),
                       keepsCalls)));
+      if (second == 60) {
+        leader.startTerm();
+      }
       leader.advanceSeconds(1);
     }
 
@@ -226,6 +229,61 @@ class RecheckTest {
             : PROVEN);
 
     assertThat(leader.getOnlyFinding().state()).isEqualTo(expectedState);
+  }
+
+  @Test
+  void searchLastsUntilMaxStalenessAfterALateEffect() throws IOException {
+    long repliedMicros = EpochMicros.of(leader.now.plusSeconds(57));
+    leader.searcher =
+        (candidate, known, complete, losses) ->
+            List.of(new LaterCalls(1, 0, List.of(), 0, false, complete, repliedMicros, false));
+    replayNewWitness(PROVEN);
+
+    assertThat(leaseAfter(115)).isNull();
+    assertThat(leaseAfter(10).laterCalls()).singleElement().matches(LaterCalls::complete);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"POST /captures, true", "POST /refunds, false"})
+  void earlyOffsetIsReplayedOnceIfItsCallGoesOnToFollowEachEffect(String route, boolean replayed)
+      throws IOException {
+    leader.searcher =
+        (candidate, known, complete, losses) ->
+            List.of(
+                new LaterCalls(1, 0, List.of("POST /captures"), 0, false, complete),
+                new LaterCalls(2, 0, List.of(route), 0, false, complete));
+    replayNewWitness(OFFSET);
+    assertThat(leaseAfter(30)).isNull();
+
+    ReplayJob retry = leaseAfter(40);
+    assertThat(retry != null).isEqualTo(replayed);
+    if (replayed) {
+      leader.completeJob(retry, OFFSET);
+    }
+    assertThat(leaseAfter(70)).isNull();
+  }
+
+  @Test
+  void rollbackOfAFixDoesNotReportARefundedDuplicate() throws IOException {
+    leader.searcher =
+        (candidate, known, complete, losses) ->
+            List.of(
+                new LaterCalls(1, 0, List.of(), 0, false, complete),
+                new LaterCalls(2, 0, List.of("POST /refunds"), 0, false, complete));
+    replayNewWitness(PROVEN);
+    leader.reportWorker(TestLeader.WORKER, 2);
+    leader.advanceSeconds(2);
+    leader.completeJob(leader.leaseJob(), new Verdict.Refuted("no harm"));
+    for (int count = 0; count < 15; count++) {
+      leader.reportWorker(TestLeader.WORKER, 2);
+      leader.advanceSeconds(5);
+    }
+    assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.FIXED);
+
+    leader.reportWorker(TestLeader.WORKER, 1);
+    leader.completeJob(leaseAfter(2), PROVEN);
+
+    assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.ANOMALY);
   }
 
   @Test

@@ -122,6 +122,25 @@ class ReportPreviewTest {
   }
 
   @Test
+  void postedPreviewIsWithdrawnIfItsRetryIsOnlyAnAnomaly() throws IOException {
+    failAllRepetitions(previewJob(leader, 1));
+    leader.deliverPosts();
+    store.retryFinding(
+        leader.listFindings().stream()
+            .filter(finding -> finding.state() == FindingState.INCONCLUSIVE)
+            .findFirst()
+            .orElseThrow()
+            .id());
+
+    leader.completeJob(
+        leader.leaseJob(),
+        new Verdict.Reproduced(
+            PROOF.proof().withAssessment(PROOF.proof().assessment().markOffset("refunded"))));
+
+    assertThat(leader.listPosts()).extracting(Finding::state).containsExactly(FindingState.ANOMALY);
+  }
+
+  @Test
   void previewIsRerunOnTheBuildThatPreventedItsMinimization() throws IOException {
     ReplayJob job = previewJob(leader, 1);
     String id = getOnlyReport().id();

@@ -84,11 +84,12 @@ public record OperationQuery(
    * {@code id}.
    */
   public static OperationQuery ofCallsWithId(Event effect, String id) {
+    return ofCallsWithId(effect, id, effect.position().startMicros());
+  }
+
+  public static OperationQuery ofCallsWithId(Event effect, String id, long fromMicros) {
     return new OperationQuery(
-        ALL_CALLERS,
-        LinkIds.hashCallee(effect) | hashId(id),
-        effect.position().startMicros(),
-        null);
+        ALL_CALLERS, LinkIds.hashCallee(effect) | hashId(id), fromMicros, null);
   }
 
   /**

@@ -6,25 +6,29 @@ import io.raceproof.protocol.cluster.ServiceLoss;
 import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.config.Dependency;
+import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.DestinationIds;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.event.LinkIds;
 import io.raceproof.protocol.event.Operation;
+import io.raceproof.protocol.http.RecordedResponse;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.OperationQuery;
 import io.raceproof.replay.plan.Events;
 import io.raceproof.replay.plan.OutsideCauses;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -33,12 +37,10 @@ import java.util.stream.Stream;
  */
 public record LaterCallSearch(
     OperationSource operations, Candidate candidate, Declarations declarations) {
-  /** Each id costs a lookup. */
-  private static final int MAX_ID_COUNT = 3;
+  /** Each id costs a lookup. A refund may name any, so further ones leave a gap. */
+  private static final int MAX_ID_COUNT = 16;
 
   private static final int MAX_CALL_COUNT = 16;
-
-  private static final int MAX_PAGE_COUNT = 8;
 
   /** Lists the outside calls that a replay may find to be duplicates of each other. */
   public List<Event> listPossibleDuplicates() {
@@ -57,7 +59,7 @@ public record LaterCallSearch(
   }
 
   /**
-   * Returns one result for each of {@code calls}.
+   * Returns one result for each of {@code calls}, and for each of their {@link SiblingCalls}.
    *
    * @param complete whether every batch up to the end of {@code max_staleness} has arrived
    * @param losses of that time
@@ -65,26 +67,60 @@ public record LaterCallSearch(
   public List<LaterCalls> searchCalls(
       List<Event> calls, List<LaterCalls> known, boolean complete, List<ServiceLoss> losses)
       throws IOException {
+    Map<String, List<Event>> callsByRoute =
+        calls.stream()
+            .collect(
+                Collectors.groupingBy(
+                    Events::describeRoute, LinkedHashMap::new, Collectors.toList()));
     List<LaterCalls> results = new ArrayList<>();
-    for (Event call : calls) {
-      long startMicros = call.position().startMicros();
-      long callId = Hashing.combineHashes(call.position().traceId(), startMicros);
-      LaterCalls previous =
-          known.stream()
-              .filter(result -> result.callId() == callId)
-              .findFirst()
-              .orElse(
-                  new LaterCalls(
-                      callId,
-                      Hashing.hashText(Events.describeRoute(call)),
-                      List.of(),
-                      startMicros,
-                      false,
-                      false));
-      LaterCalls result = previous.complete() ? previous : continueSearch(call, previous, complete);
-      results.add(mayHideOffset(losses, call) ? result.withGap() : result);
+    for (List<Event> duplicates : callsByRoute.values()) {
+      boolean searched = true;
+      for (Event call : duplicates) {
+        LaterCalls previous = findResult(known, call);
+        searched &= previous.complete();
+        LaterCalls result = continueSearch(call, duplicates, previous, complete);
+        results.add(mayHideOffset(losses, call) ? result.withGap() : result);
+      }
+      List<Event> siblings =
+          new SiblingCalls(operations, candidate)
+              .listSiblings(duplicates, /* searchesLogs= */ !searched);
+      for (Event call : siblings) {
+        results.add(
+            continueSearch(call, duplicates, findResult(known, call), complete).asSibling());
+      }
+      long routeHash = hashRoute(duplicates.get(0));
+      known.stream()
+          .filter(result -> result.sibling() && result.routeHash() == routeHash)
+          .filter(result -> siblings.stream().noneMatch(call -> hashCall(call) == result.callId()))
+          // The logs no longer hold its reply, whose ids a further search would need.
+          .map(result -> result.complete() ? result : result.withGap().withCompletion(complete))
+          .forEach(results::add);
     }
     return results;
+  }
+
+  private static LaterCalls findResult(List<LaterCalls> known, Event call) {
+    return known.stream()
+        .filter(result -> result.callId() == hashCall(call))
+        .findFirst()
+        .orElse(
+            new LaterCalls(
+                hashCall(call),
+                hashRoute(call),
+                List.of(),
+                call.position().startMicros(),
+                /* hasGap= */ false,
+                /* complete= */ false,
+                call.position().endMicros(),
+                /* sibling= */ false));
+  }
+
+  private static long hashCall(Event call) {
+    return Hashing.combineHashes(call.position().traceId(), call.position().startMicros());
+  }
+
+  private static long hashRoute(Event call) {
+    return Hashing.hashText(Events.describeRoute(call));
   }
 
   /** An instrumented callee records the offset itself. Otherwise only its caller does. */
@@ -134,27 +170,38 @@ public record LaterCallSearch(
         .map(entry -> entry.origin().service());
   }
 
-  private LaterCalls continueSearch(Event call, LaterCalls previous, boolean complete)
+  private LaterCalls continueSearch(
+      Event call, List<Event> duplicates, LaterCalls previous, boolean complete)
       throws IOException {
-    List<String> ids = OutsideCauses.listReplyIds(call).stream().limit(MAX_ID_COUNT).toList();
-    if (ids.isEmpty()) {
+    if (previous.complete()) {
       return previous;
     }
+    // A refund that also names a shared id, such as a merchant's, would seem to follow each call.
+    List<String> ids = new ArrayList<>(OutsideCauses.listReplyIds(call));
+    duplicates.stream()
+        .filter(other -> !other.equals(call))
+        .forEach(other -> ids.removeAll(OutsideCauses.listReplyIds(other)));
     long deadlineMicros =
-        candidate.witness().endMicros()
+        duplicates.stream()
+                .mapToLong(effect -> effect.position().endMicros())
+                .reduce(candidate.witness().endMicros(), Math::max)
             + TimeUnit.MICROSECONDS.convert(declarations.maxStaleness());
+    if (OutsideCauses.listReplyIds(call).isEmpty()) {
+      return previous;
+    }
     long searchedMicros = operations.readLogRange().nowMicros();
     Set<String> routes = new TreeSet<>(previous.routes());
-    boolean truncated = false;
-    for (String id : ids) {
+    boolean truncated = ids.size() > MAX_ID_COUNT;
+    for (String id : truncated ? List.<String>of() : ids) {
       List<Event> found = new ArrayList<>();
       for (OperationQuery query : listQueries(call, id)) {
-        truncated |= !readAllPages(query, deadlineMicros, found);
+        truncated |= !OperationPages.readAllPages(operations, query, deadlineMicros, found);
       }
       found.stream()
           .filter(later -> Events.BY_START.compare(call, later) < 0)
           .map(later -> redirectTo(call, later))
           .filter(later -> !Events.isReadingCall(later, declarations))
+          .filter(later -> !isRefused(later))
           .filter(later -> !Annotations.isAnnotation(call, id, later))
           .map(later -> Events.describeRoute(later).replace(id, "{}"))
           .forEach(routes::add);
@@ -171,7 +218,18 @@ public record LaterCallSearch(
         List.copyOf(routes),
         searchedMicros,
         previous.hasGap() || missedBatches,
-        complete);
+        complete,
+        previous.repliedMicros(),
+        previous.sibling());
+  }
+
+  /** A conflict may mean that the offset exists already, and a server's error may follow one. */
+  private static boolean isRefused(Event call) {
+    if (call.operation().completion() != Completion.REPLIED) {
+      return false;
+    }
+    int status = RecordedResponse.decode(call.operation().response()).status();
+    return status / 100 == 4 && status != 409;
   }
 
   private List<OperationQuery> listQueries(Event call, String id) {
@@ -182,21 +240,6 @@ public record LaterCallSearch(
                     OperationQuery.ofRequestsWithId(service, id, call.position().startMicros()))
             .stream();
     return Stream.concat(Stream.of(OperationQuery.ofCallsWithId(call, id)), atCallee).toList();
-  }
-
-  /** Adds the matches before {@code beforeMicros} to {@code found}. Returns false if too many. */
-  private boolean readAllPages(OperationQuery query, long beforeMicros, List<Event> found)
-      throws IOException {
-    long pageEndMicros = beforeMicros;
-    for (int count = 0; count < MAX_PAGE_COUNT; count++) {
-      List<Event> page = operations.findOperations(query, pageEndMicros);
-      found.addAll(page);
-      if (page.size() < OperationSource.MAX_EVENT_COUNT) {
-        return true;
-      }
-      pageEndMicros = Collections.min(page, Events.BY_START).position().startMicros();
-    }
-    return false;
   }
 
   /** A callee records its own address, while routes and declarations have its caller's. */

@@ -34,7 +34,11 @@ record OffsettingCalls(
     List<LaterCalls> found =
         new LaterCallSearch(operations, candidate, certificate.declarations())
             .searchCalls(effects, known, /* complete= */ false, List.of());
-    Optional<String> offset = LaterCalls.findOffsettingRoute(found);
+    Optional<String> offset =
+        found.stream().map(LaterCalls::routeHash).distinct().count() == found.size()
+            // The duplicates went to different routes, as after a failover.
+            ? LaterCalls.findRouteOfSome(found)
+            : LaterCalls.findOffsettingRoute(found);
     if (offset.isPresent()) {
       return assessment.markOffset(LaterCalls.describeOffset(offset.get()));
     }

@@ -35,11 +35,14 @@ import io.raceproof.protocol.finding.Severity;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.http.HttpBody;
 import io.raceproof.protocol.http.RecordedRequest;
+import io.raceproof.protocol.http.RecordedResponse;
 import io.raceproof.protocol.run.Run;
 import io.raceproof.protocol.run.RunStep;
 import io.raceproof.protocol.run.StoreState;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.OperationQuery;
+import io.raceproof.protocol.witness.Trace;
+import io.raceproof.protocol.witness.Witness;
 import io.raceproof.replay.plan.Events;
 import io.raceproof.replay.plan.TraceBuilder;
 import java.io.IOException;
@@ -48,6 +51,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -156,6 +160,119 @@ class WitnessLookupTest {
                 Completion.REPLIED)));
 
     assertThat(proveCandidate().offset()).isEqualTo(offset);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"402, false", "409, true", "503, true"})
+  void refusedRefundOffsetsNothing(int status, boolean offset) throws IOException {
+    addLoggedCall("/v1/refunds?charge=ch_1002", 1);
+    Event call = loggedCalls.remove(0);
+    Bytes response = new RecordedResponse(status, List.of(), HttpBody.of(Bytes.EMPTY)).encode();
+    loggedCalls.add(
+        call.withOperation(
+            new Operation(
+                Protocol.HTTP,
+                "outside:80",
+                call.operation().request(),
+                response,
+                Completion.REPLIED)));
+
+    assertThat(proveCandidate().offset()).isEqualTo(offset);
+  }
+
+  @Test
+  void refundMayNameAnyIdOfTheReplyBesideASharedOne() throws IOException {
+    String reply =
+        "{'a_id':'aa_1#','b_id':'bb_1#','c_id':'cc_1#','shop_id':'sh_11','id':'ch_1#'}"
+            .replace('\'', '"');
+    Candidate candidate =
+        TraceBuilder.createCandidate(
+            new TraceBuilder(11, 0, 900).addCall(100, 200, "/v1/charges", reply.replace('#', '1')),
+            new TraceBuilder(12, 0, 900).addCall(100, 200, "/v1/charges", reply.replace('#', '2')));
+    addLoggedCall("/v1/refunds?shop=sh_11&charge=ch_12", 1);
+
+    assertThat(findOffsettingRoute(candidate)).isPresent();
+  }
+
+  @Test
+  void maxStalenessStartsAtALateEffect() throws IOException {
+    nowSeconds = 100;
+    Candidate candidate =
+        TraceBuilder.createCandidate(
+            createOrderCharge(11, 7, 57_000_000), createOrderCharge(12, 7, 57_000_000));
+    addLoggedCall("/v1/refunds?charge=ch_12", 62);
+
+    assertThat(findOffsettingRoute(candidate)).isPresent();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "7, 11 12, true",
+    "7, 11 13, true",
+    "7, 11, false",
+    "7, 13, false",
+    "7, 11 12 13, false",
+    "8, 11, true"
+  })
+  void duplicateIsOffsetIfAtMostOneOfThreeChargesRemains(
+      int thirdOrder, String laterIds, boolean offset) throws IOException {
+    Candidate pair =
+        TraceBuilder.createCandidate(createOrderCharge(11, 7, 100), createOrderCharge(12, 7, 100));
+    long keyHash =
+        pair.traces().get(0).events().stream()
+            .flatMap(event -> event.accesses().stream())
+            .findFirst()
+            .orElseThrow()
+            .resource()
+            .hashKey();
+    Witness base = pair.witness();
+    Witness witness =
+        new Witness(
+            base.signature(),
+            0,
+            base.anomaly(),
+            keyHash,
+            base.first(),
+            base.second(),
+            List.of(),
+            0,
+            900);
+    loggedCalls.add(createOrderCharge(13, thirdOrder, 100).getLastEvent());
+    for (String id : laterIds.split(" ", -1)) {
+      addLoggedCall("/v1/settle?charge=ch_" + id, 1);
+    }
+
+    assertThat(findOffsettingRoute(new Candidate(witness, pair.traces(), List.of())).isPresent())
+        .isEqualTo(offset);
+
+    // The leader has searched all calls of a candidate with a third trace, and a proof blames two.
+    List<Trace> traces = new ArrayList<>(pair.traces());
+    traces.add(createOrderCharge(13, thirdOrder, 100).build());
+    var search =
+        new LaterCallSearch(
+            collectors, new Candidate(witness, traces, List.of()), createDeclarations());
+    List<Event> calls = search.listPossibleDuplicates();
+    List<LaterCalls> stored = search.searchCalls(calls, List.of(), /* complete= */ true, List.of());
+    assertThat(
+            LaterCalls.findOffsettingRoute(
+                    search.searchCalls(
+                        calls.subList(0, 2), stored, /* complete= */ false, List.of()))
+                .isPresent())
+        .isEqualTo(offset);
+  }
+
+  private Optional<String> findOffsettingRoute(Candidate candidate) throws IOException {
+    var search = new LaterCallSearch(collectors, candidate, createDeclarations());
+    return LaterCalls.findOffsettingRoute(
+        search.searchCalls(
+            search.listPossibleDuplicates(), List.of(), /* complete= */ true, List.of()));
+  }
+
+  private static TraceBuilder createOrderCharge(long traceId, int order, long micros) {
+    return new TraceBuilder(traceId, 0, micros + 900)
+        .addRedis(50, "GET order:" + order + " -> due")
+        .addCall(
+            micros, micros + 100, "/v1/charges?order=" + order, "{\"id\":\"ch_" + traceId + "\"}");
   }
 
   @Test
