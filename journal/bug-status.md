@@ -138,7 +138,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | T10 | A replay takes minutes if its requests retry the `INSERT` of a lock row | Open | `open/row-lock` | |
 | T11 | A race in a request that appends to a list without a consumer is queued 5 s later | Scope | None | Within the promised five minutes |
 | T12 | Verdicts and `status` wait while the leader writes a snapshot | Open | None | |
-| T13 | A preview cannot be exported, and needs another occurrence if its worker dies | Open | `ReportPreviewTest.previewWhoseJobEndsUndecidedStaysAReportWithoutValues` shows it | [report-without-a-bundle](bugs/report-without-a-bundle.md). The job is now repeated on the new build. A preview still cannot be exported |
+| T13 | A preview cannot be exported, and needs another occurrence if its worker dies | Open | `ReportPreviewTest` (`unminimized-preview`) | [report-without-a-bundle](bugs/report-without-a-bundle.md). The job is now repeated on the new build. A preview still cannot be exported |
 | T14 | After an upgrade from `3e4ec1ee`, 2 of 85 queued signatures stayed `pending` for five minutes | Open | None | |
 | U1 | About half of all real races are only anomalies | Open | `open/undecided/`, `open/stale-answers` | |
 | U2 | Four of the fleet's oversells end as anomalies | Open | `bin/fleet verify --rows 85` | |
@@ -385,7 +385,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | operations-6 | One slow layer download stops a worker's replays | Fixed | `RegistryRepositoryTest`, `finds/operator/slow-layer` | [slow-layer-blocks-slots](bugs/slow-layer-blocks-slots.md) |
 | operations-7 | An accepted report of `3e4ec1ee` is `confirmed` and posted again | Fixed | `Format4UpgradeTest`, `finds/operator/upgrade-then-decision` | [decision-on-an-old-report](bugs/decision-on-an-old-report.md) |
 | operations-8 | With a draining collector, one crash stops all ingestion | Fixed | `SecondCopyTest`, `finds/operator/crash-beside-drained`, `finds/operator/drain-without-peer` | [crash-beside-a-drain](bugs/crash-beside-a-drain.md) |
-| operations-9 | A restore brings back ended emitters, which block reports | Open | None; `finds/operator/restore-after-deploy` passes | [restore-revives-emitters](bugs/restore-revives-emitters.md). Fixed if its host still runs an emitter (`ReplacedCollectorTest`) |
+| operations-9 | A restore brings back ended emitters, which block reports | Open | `ReplacedCollectorTest` (`restored-emitters`) | [restore-revives-emitters](bugs/restore-revives-emitters.md). Fixed if its host still runs an emitter (`ReplacedCollectorTest`) |
 | operations-10 | A delayed `drain` undoes a later `undrain` | Fixed | `MembershipTest`, `finds/operator/repeated-drain` | [repeated-command](bugs/repeated-command.md) |
 | operations-11 | One invalid `include` file keeps any node from restarting | Fixed | `ConfigurationParserTest`, `finds/operator/restart-with-invalid-include` | [invalid-include-blocks-restarts](bugs/invalid-include-blocks-restarts.md) |
 | overload-2 | A worker's pause leaves a real double charge `inconclusive` for good | Fixed | `SandboxFailureIT.jobThatTimesOutDuringAPauseGetsNoVerdict`, `finds/history/paused-validation`, `finds/history/paused-worker` | [paused-worker](bugs/paused-worker.md) |
@@ -399,7 +399,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | review-6 | Behind a backlog, no refuted class is replayed again | Fixed | `UntestedClassTest` | [refuted-with-untested-classes](bugs/refuted-with-untested-classes.md) |
 | review-7 | A signature is `refuted` although its fourth class was inconclusive | Fixed | `UntestedClassTest` | [refuted-with-untested-classes](bugs/refuted-with-untested-classes.md) |
 | review-8 | A smaller slice refutes a harm that a run has shown | Fixed | `SliceSearchTest` | [slice-clears-what-it-omits](bugs/slice-clears-what-it-omits.md) |
-| review-9 | A report is posted without a schedule if its preview's worker dies and the repeated job is inconclusive | Open | As T13 | [report-without-a-bundle](bugs/report-without-a-bundle.md). It now takes three inconclusive replays (`ReportPreviewTest`) |
+| review-9 | A report is posted without a schedule if its preview's worker dies and the repeated job is inconclusive | Open | `ReportPreviewTest` (`unminimized-preview`) | [report-without-a-bundle](bugs/report-without-a-bundle.md). It now takes three inconclusive replays (`ReportPreviewTest`) |
 | review-10 | Accesses whose analysis throws count as analyzed | Fixed | `ShardHostTest` | [failed-access-counted-as-analyzed](bugs/failed-access-counted-as-analyzed.md) |
 | review-11 | A witness whose submission is rejected is lost without a count | Fixed | `WaitingAssemblyTest` | [assemblies-block-at-their-head](bugs/assemblies-block-at-their-head.md) |
 | fixes-1 | The agent's Redis probe holds the last `maxclients` slot | Fixed | `ProbeSocketIT`, `host/redis-faults` | [redis-probe-slot](bugs/redis-probe-slot.md) |
@@ -419,8 +419,8 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | fixes-15 | The replay queue follows only the leader's free disk space, and kept candidates and proofs follow none | Open | None | [candidates-fill-the-disk](bugs/candidates-fill-the-disk.md) |
 | fixes-16 | Two cluster histories that both began on a release up to `16e159c7` cannot be told apart | Open | None | [cluster-history](cluster-history.md) |
 | fixes-17 | A command without a `revision` can apply late if a proxy holds it | Open | None | [repeated-command](bugs/repeated-command.md) |
-| fixes-18 | A refund inside a declared gap is not seen, so the report stays | Open | None; `finds/history/refund-inside-gap` passes | [refund-in-a-gap](bugs/refund-in-a-gap.md). Fixed (`RecheckTest`), except for a service's first call to the host in a gap of unknown events, and a gap just before an outage of all controllers |
-| fixes-19 | Of one class's duplicates within a minute, only the last is replayed | Open | None | [backoff-after-refunds](bugs/backoff-after-refunds.md) |
+| fixes-18 | A refund inside a declared gap is not seen, so the report stays | Open | `RecheckTest` (`gap-before-outage`) | [refund-in-a-gap](bugs/refund-in-a-gap.md). Fixed (`RecheckTest`), except for a service's first call to the host in a gap of unknown events, and a gap just before an outage of all controllers |
+| fixes-19 | Of one class's duplicates within a minute, only the last is replayed | Open | `RecheckTest` (`sampled-duplicates`) | [backoff-after-refunds](bugs/backoff-after-refunds.md) |
 | fixes-20 | A reader that cannot run in the sandbox is assumed to repair nothing | Open | None | [failed-experiment-means-no](bugs/failed-experiment-means-no.md) |
 | fixes-21 | An unprobed Redis key counts as persistent if only another service sets its expiry | Open | None | [failed-experiment-means-no](bugs/failed-experiment-means-no.md) |
 | fixes-22 | A job whose work list comes from a stub is trusted to repair again | Fixed | `ShownHarmTest` | [repair-that-never-happens](bugs/repair-that-never-happens.md) |
@@ -482,6 +482,15 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | checkouts-3 | A double charge through an outbox row that its own transaction deletes is `refuted` | Fixed | `OutsideWorkIT` | [work-outside-the-trace](bugs/work-outside-the-trace.md) |
 | overload-1 | An inconclusive recheck leaves a refunded duplicate a report | Fixed | `RecheckTest`, `finds/history/paused-recheck` | [refund-search-comes-too-late](bugs/refund-search-comes-too-late.md) |
 | overload-3 | After a controller outage of over two minutes, its double charges are only anomalies | Fixed | `RetentionTest`, `finds/history/controller-outage` | [refund-search-comes-too-late](bugs/refund-search-comes-too-late.md) |
+| lifecycle-1 | A triple charge is reported although both duplicates are refunded, or is an anomaly if one is | Fixed | `WitnessLookupTest`, `finds/history/refunded-triple-charge`, `finds/history/partly-refunded-triple-charge` | [refund-search-assumptions](bugs/refund-search-assumptions.md) |
+| lifecycle-2 | A refunded duplicate is reported if its charges come a minute after the race | Fixed | `WitnessLookupTest`, `RecheckTest`, `finds/history/refund-of-late-charge` | [refund-search-assumptions](bugs/refund-search-assumptions.md) |
+| lifecycle-3 | A fix's rollback reports a refunded duplicate | Fixed | `RecheckTest`, `finds/history/refund-then-rollback` | [refund-search-assumptions](bugs/refund-search-assumptions.md) |
+| lifecycle-4 | A restarted leader forgets the gap that hides a refund | Fixed | `RecheckTest`, `finds/history/gap-then-leader-restart` | [refund-search-assumptions](bugs/refund-search-assumptions.md) |
+| lifecycle-5 | A double charge stays an anomaly if its first replay falls between its two captures | Fixed | `RecheckTest`, `finds/history/staggered-captures` | [refund-search-assumptions](bugs/refund-search-assumptions.md) |
+| lifecycle-6 | A refused refund withdraws the report | Fixed | `WitnessLookupTest`, `finds/history/refused-refund` | [refund-search-assumptions](bugs/refund-search-assumptions.md) |
+| lifecycle-7 | A posted preview becomes an anomaly without a withdrawal post | Fixed | `ReportPreviewTest`, `finds/history/preview-then-deploy` | [refund-search-assumptions](bugs/refund-search-assumptions.md) |
+| lifecycle-9 | A refunded duplicate is reported if the reply has three ids before the charge's | Fixed | `WitnessLookupTest`, `finds/history/refund-with-many-reply-ids` | [refund-search-assumptions](bugs/refund-search-assumptions.md) |
+| restores-1 | After 32 words in one position of a path, a race there is only an anomaly | Fixed | `LocalTestbedIT`, `finds/operator/race-after-many-words` | [generalized-endpoint](bugs/generalized-endpoint.md) |
 | upgrades-7 | A double charge that waits 105 s in the queue before the switch to format 5 is only an anomaly | No possible fix | `open/operator/charge-queued-in-upgrade` | [refund-search-comes-too-late](bugs/refund-search-comes-too-late.md) |
 
 ## Leads

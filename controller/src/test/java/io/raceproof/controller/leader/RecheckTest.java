@@ -39,6 +39,7 @@ import io.raceproof.protocol.witness.KeyTemplate;
 import io.raceproof.protocol.witness.MissingEvidence;
 import io.raceproof.protocol.witness.ReaderSite;
 import io.raceproof.protocol.witness.Witness;
+import io.raceproof.testsupport.KnownBug;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -468,6 +469,47 @@ class RecheckTest {
     leader.reportWorker(TestLeader.WORKER, 1);
 
     assertThat(leader.offerWitness(Samples.createAnomalyAt(1, leader.now)).accepted()).isTrue();
+  }
+
+  @Test
+  @KnownBug("sampled-duplicates")
+  void duplicateBetweenTwoRefundedOnesIsReplayed() throws IOException {
+    for (int count = 0; count < 10; count++) {
+      replayNewWitness(OFFSET);
+    }
+    leader.advanceSeconds(20);
+    leader.reportWorker(TestLeader.WORKER, 1);
+
+    assertThat(leader.offerWitness(Samples.createAnomalyAt(1, leader.now)).accepted()).isTrue();
+  }
+
+  @Test
+  @KnownBug("gap-before-outage")
+  void gapJustBeforeAnOutageOfAllControllersLeavesTheRefundUnknown() throws IOException {
+    leader.searcher =
+        (candidate, known, complete, losses) ->
+            List.of(new LaterCalls(1, 0, List.of(), 0, !losses.isEmpty(), true));
+    var registration =
+        new EmitterRegistration(new Origin(7, "refunder", "refunder-0", "build-1"), 0, "");
+    leader.submitCommand(
+        new StateCommand.UpdateRoster(List.of(registration), List.of(), List.of(), List.of())
+            .encode());
+    replayNewWitness(PROVEN);
+    long gapMicros = EpochMicros.of(leader.now);
+    sendDefects(
+        List.of(
+            new WindowDefect(
+                new MissingEvidence(MissingEvidence.Cause.GAP, 7, 3, 3, ""),
+                gapMicros,
+                gapMicros,
+                WindowDefect.Scope.ALL,
+                Set.of(),
+                true)));
+
+    leader.now = leader.now.plusSeconds(60);
+    leader.startTerm();
+
+    assertThat(leaseAfter(10).laterCalls()).singleElement().matches(LaterCalls::hasGap);
   }
 
   @Test

@@ -19,6 +19,7 @@ import io.raceproof.protocol.finding.FindingState;
 import io.raceproof.protocol.finding.ProofKind;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.status.NodeStatus;
+import io.raceproof.testsupport.KnownBug;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -161,6 +162,28 @@ class ReplacedCollectorTest {
                 .listProbes().stream()
                     .anyMatch(probe -> probe.target().emitterId() == 1 && probe.answered()))
         .isEqualTo(expected);
+  }
+
+  @Test
+  @KnownBug("restored-emitters")
+  void restoredEmitterWhoseHostIsGoneStopsBlockingReports() throws IOException {
+    var registration =
+        new EmitterRegistration(new Origin(1, "shop", "old", ""), 0, "deleted-pod:1");
+    leader.submitCommand(
+        new StateCommand.UpdateRoster(
+                List.of(registration),
+                List.of(),
+                List.of(new StateCommand.ProbeAnswer(1, "gone")),
+                List.of())
+            .encode());
+    leader.startTerm();
+
+    for (int count = 0; count < 12; count++) {
+      runCollectors("a1", "a2", "b1", "b2", "c1", "c2");
+    }
+
+    assertThat(leader.state.getRoster().listEntries())
+        .noneMatch(entry -> entry.retirement() == null);
   }
 
   private List<String> listHolderIds() throws IOException {

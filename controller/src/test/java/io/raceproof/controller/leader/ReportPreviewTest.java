@@ -14,6 +14,7 @@ import io.raceproof.protocol.finding.ProofKind;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.protocol.witness.Anomaly;
+import io.raceproof.testsupport.KnownBug;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -138,6 +139,14 @@ class ReportPreviewTest {
             PROOF.proof().withAssessment(PROOF.proof().assessment().markOffset("refunded"))));
 
     assertThat(leader.listPosts()).extracting(Finding::state).containsExactly(FindingState.ANOMALY);
+  }
+
+  @Test
+  @KnownBug("unminimized-preview")
+  void postedReportHasItsScheduleAfterThreeInconclusiveReplays() throws IOException {
+    failAllRepetitions(previewJob(leader, 1));
+
+    assertThat(store.getFinding(getOnlyReport().id()).proof()).isNotNull();
   }
 
   @Test
