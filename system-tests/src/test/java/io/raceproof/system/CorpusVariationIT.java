@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -16,8 +17,8 @@ class CorpusVariationIT {
   @TempDir Path directory;
 
   @Test
-  void oversellAndItsCompensatedTwinKeepTheirVerdicts() throws Exception {
-    JsonNode score = verifyFlows("sneakers,flashsale");
+  void compensatedSaleAndDivergedCopyKeepTheirVerdicts() throws Exception {
+    JsonNode score = verifyFlows("flashsale,listing");
 
     assertThat(score.required("drained").asBoolean()).isTrue();
     assertThat(score.required("falsely_reported_flows")).isEmpty();
@@ -30,7 +31,26 @@ class CorpusVariationIT {
         .allMatch(flow -> flow.required("violationCount").asInt() == 0);
     assertThat(directory.resolve("data/cluster/sandbox-1.log"))
         .content()
-        .containsPattern("_ORDER of .* with 5 processes");
+        .containsPattern("_ORDER of .* with [56] processes");
+
+    // Production's timing decides whether a proof is witnessed, but not whether it holds.
+    List<JsonNode> assessments =
+        new ObjectMapper()
+            .readTree(directory.resolve("data/findings.json").toFile())
+            .valueStream()
+            .filter(
+                finding -> finding.required("state").asText().matches(ServiceFixture.REPRODUCED))
+            .filter(finding -> !finding.at("/resources/0").asText().startsWith("flashsale"))
+            .map(finding -> finding.required("assessment"))
+            .toList();
+    assertThat(assessments)
+        .hasSizeGreaterThanOrEqualTo(score.required("reproduced").asInt())
+        .allSatisfy(
+            assessment -> {
+              assertThat(assessment.required("proofs")).isNotEmpty();
+              assertThat(assessment.required("outcome_key").toString())
+                  .contains("listing:search:*");
+            });
   }
 
   private JsonNode verifyFlows(String names) throws Exception {

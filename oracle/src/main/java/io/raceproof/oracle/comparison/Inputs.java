@@ -35,6 +35,7 @@ public final class Inputs {
   private static final String ID_MARKER = "0raceproofid";
 
   private static final Pattern DIGIT = Pattern.compile("[0-9]");
+  private static final Pattern LETTER = Pattern.compile("[a-z]");
 
   private final Observation suspect;
   private final Set<String> pathParameters;
@@ -116,6 +117,12 @@ public final class Inputs {
 
   /** Returns another id of the same format, for {@code offset} from 1 to 9. */
   public static String alterId(String id, int offset) {
+    if (!DIGIT.matcher(id).find()) {
+      return LETTER
+          .matcher(id)
+          .replaceFirst(
+              letter -> Character.toString('a' + (letter.group().charAt(0) - 'a' + offset) % 26));
+    }
     return DIGIT
         .matcher(id)
         .replaceFirst(

@@ -1,11 +1,9 @@
 package io.raceproof.replay.experiment;
 
 import io.raceproof.oracle.experiment.Probe;
-import io.raceproof.protocol.clock.StepPath;
 import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.event.ConsumedValue;
 import io.raceproof.protocol.event.Event;
-import io.raceproof.protocol.event.EventId;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Origin;
@@ -212,9 +210,7 @@ final class ProbeRunner {
                                         : event)
                             .map(
                                 event ->
-                                    event
-                                            .getId()
-                                            .equals(new EventId(probe.traceId(), StepPath.of(0)))
+                                    trace.traceId() == probe.traceId() && isRequest(event)
                                         ? substitution.applyTo(event)
                                         : event)
                             .toList()))
@@ -233,6 +229,11 @@ final class ProbeRunner {
                                     StoreDrivers.getPattern(
                                         substitution.applyTo(access.resource())))
                                 || changedKeys.stream().anyMatch(access.resource()::selectsKey)));
+  }
+
+  /** Calls get the probe's ids too, because a route keeps an id that is a word. */
+  private static boolean isRequest(Event event) {
+    return event.kind() == EventKind.ENTRY || event.kind() == EventKind.CALL;
   }
 
   /** An event that was borrowed from a reader's example must not replace that whole trace. */

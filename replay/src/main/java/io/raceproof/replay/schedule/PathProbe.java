@@ -11,6 +11,7 @@ import io.raceproof.sandbox.testbed.Gate;
 import io.raceproof.sandbox.testbed.Testbed;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
@@ -36,13 +37,8 @@ public final class PathProbe {
           context.plan().recording().getTrace(root.position().traceId()).events().stream()
               .filter(event -> event.kind() == EventKind.COMMAND || event.kind() == EventKind.CALL)
               .toList();
-      for (String word :
-          RecordedRequest.decode(root.operation().request()).getPath().split("/", -1)) {
-        boolean stored =
-            operations.stream()
-                .anyMatch(event -> event.kind() == EventKind.COMMAND && passesOn(event, word));
-        if (stored
-            && word.matches("\\D+")
+      for (String word : listSegments(root)) {
+        if (word.matches("\\D+")
             && !parameters.contains(word)
             && isParameter(context, root, word, operations)) {
           parameters.add(word);
@@ -52,14 +48,45 @@ public final class PathProbe {
     return List.copyOf(parameters);
   }
 
+  /** A proxy passes on every word, so the last live entry with it in its path must do so too. */
   private static boolean isParameter(
-      RunContext context, Event root, String word, List<Event> recordedOperations)
+      RunContext context, Event root, String word, List<Event> operations) throws IOException {
+    Optional<Event> innermost =
+        operations.stream()
+            .filter(event -> event.kind() == EventKind.COMMAND && passesOn(event, word))
+            .findFirst()
+            .flatMap(
+                command ->
+                    context
+                        .plan()
+                        .recording()
+                        .streamEnclosingEntries(command)
+                        .filter(
+                            entry -> entry.equals(root) || isLiveWithSegment(context, entry, word))
+                        .reduce((outer, inner) -> inner));
+    return innermost.isPresent()
+        && passesOnReplacement(context, innermost.get(), word, operations)
+        && (innermost.get().equals(root) || passesOnReplacement(context, root, word, operations));
+  }
+
+  private static boolean isLiveWithSegment(RunContext context, Event entry, String word) {
+    return entry.operation().protocol() == Protocol.HTTP
+        && context.plan().liveSet().contains(entry)
+        && listSegments(entry).contains(word);
+  }
+
+  private static List<String> listSegments(Event entry) {
+    return List.of(RecordedRequest.decode(entry.operation().request()).getPath().split("/", -1));
+  }
+
+  private static boolean passesOnReplacement(
+      RunContext context, Event entry, String word, List<Event> recordedOperations)
       throws IOException {
     Testbed testbed = context.testbed();
     context.seed().resetStores();
     testbed.beginRun(context.plan().recording().listTraces(), Perturbation.NONE);
     try {
-      testbed.injectEntry(replaceSegment(root, word));
+      testbed.injectEntry(replaceSegment(entry, word));
       for (int stepCount = 0; stepCount < MAX_STEP_COUNT; stepCount++) {
         Gate gate =
             testbed.listGates().stream()

@@ -11,11 +11,13 @@ import io.raceproof.oracle.outcome.Cell;
 import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.oracle.outcome.StepAccess;
 import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.CodeFrame;
 import io.raceproof.protocol.event.Event;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Finds the harms that need no stale read: the actors' writes alone interleave. */
@@ -145,13 +147,19 @@ public record WriteCycles(Comparison comparison) {
       return ids.stream()
           .allMatch(id -> comparison.getInputs().collectArgumentNames(id).size() < 2);
     }
+    // Only a key shows that a word of the request is an id.
+    List<String> wordIds =
+        comparison.getInputs().collectArgumentWords(0).stream()
+            .filter(word -> ids.contains(word) || copyIds.contains(word))
+            .filter(word -> Inputs.collectVariableWords(word).isEmpty())
+            .sorted()
+            .toList();
     Optional<Event> root = comparison.getSoloBehavior(0).findRoot();
     List<List<Boolean>> movements =
         root.stream()
             .flatMap(
                 entry ->
-                    Inputs.listIds(entry).stream()
-                        .limit(4)
+                    Stream.concat(Inputs.listIds(entry).stream().limit(4), wordIds.stream())
                         .map(
                             id ->
                                 new Probe(
@@ -163,21 +171,29 @@ public record WriteCycles(Comparison comparison) {
                         .observeRaw(Experiment.of(Subject.SEED).withProbe(probe))
                         .stream())
             .filter(
-                run ->
-                    run.getBehavior(0).actions().size()
-                        == comparison.getSoloBehavior(0).actions().size())
+                run -> collectWriteSites(run).equals(collectWriteSites(comparison.getSoloRun(0))))
             .map(
                 run ->
                     Stream.of(cell, copy)
                         .map(
                             each ->
-                                run.streamWrites(each)
+                                run.streamAccesses(each)
                                     .noneMatch(
-                                        write -> write.getResource().overlaps(each.resource())))
+                                        write ->
+                                            write.getType() != AccessType.READ
+                                                && write.getResource().overlaps(each.resource())))
                         .toList())
             .toList();
     return movements.contains(List.of(true, true))
         && movements.stream().allMatch(moved -> moved.get(0).equals(moved.get(1)));
+  }
+
+  /** An update of another entity's row finds none in the sandbox, and counts all the same. */
+  private static Set<List<CodeFrame>> collectWriteSites(Observation run) {
+    return run.streamAccesses(0)
+        .filter(access -> access.getType() != AccessType.READ)
+        .map(StepAccess::getFrames)
+        .collect(Collectors.toSet());
   }
 
   /**
