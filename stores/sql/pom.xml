@@ -42,5 +42,9 @@
       <groupId>org.mariadb.jdbc</groupId>
       <artifactId>mariadb-java-client</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.raceproof</groupId>
+      <artifactId>raceproof-test-support</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -9,7 +9,9 @@ import io.raceproof.protocol.finding.Certificate.Difference;
 import io.raceproof.protocol.run.Run;
 import io.raceproof.protocol.run.StoreState;
 import io.raceproof.protocol.run.StoredValue;
+import io.raceproof.testsupport.KnownBug;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -53,6 +55,13 @@ class NoiseMaskTest {
     assertThat(rendered).hasSize(1).isEqualTo(mask.renderRun(createRun(repeatedValue), false));
     assertThat(rendered.equals(mask.renderRun(createRun(referenceValue), false)))
         .isEqualTo(expectsMatch);
+  }
+
+  @Test
+  @KnownBug("midnight")
+  void ignoresMidnightBetweenAReferenceAndTheSuspectRun() {
+    comparesOnlyWordsThatARepetitionReproduces(
+        "2027-01-10T00:00:01Z", "2027-01-10T00:00:02Z", "2027-01-09T23:59:59Z", true);
   }
 
   private static Run createRun(String value) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.oracle.Judgments.State;
 import io.raceproof.protocol.config.Declarations;
+import io.raceproof.testsupport.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
@@ -83,6 +84,13 @@ class RefusalByBranchTest {
 
     assertThat(Judgments.getState(laboratory.judgeInterleavings(Declarations.NONE)))
         .isEqualTo(expected);
+  }
+
+  @Test
+  @KnownBug("returned-status")
+  void provesNoDoubleUseWhoseLoserStoresTheStatusThatAStoreReturned() {
+    assertThat(judgeSale((client, user) -> SaleScenarios.claimSeat(client, user, "rank")))
+        .isEqualTo(State.ANOMALY);
   }
 
   private static State judgeSale(BiFunction<ModelClient, String, String> handler) {
@@ -176,7 +184,8 @@ class RefusalByBranchTest {
           value.equals("status")
               ? 100L * client.get("claims:s1").split(",", -1).length
               : client.increment("orders:s1", 1);
-      emitCode(client, user, "number", code);
+      // Status 1 is confirmed, and 2 is waitlisted.
+      emitCode(client, user, "number", value.equals("rank") ? Math.min(2, code) : code);
       return "received";
     }
 

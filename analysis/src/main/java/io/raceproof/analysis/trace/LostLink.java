@@ -27,8 +27,8 @@ import java.util.stream.Stream;
 /**
  * A trace that may be the child of {@code call}: its {@code root} started inside that call, which
  * no agent answered, so a hop may have dropped the context. Under heavy traffic most requests start
- * inside some call to a third party, so time alone is no evidence. The two must also share an id,
- * and a request is never taken for the child of its own endpoint.
+ * inside some call to a third party, so time alone makes no link probable. A request is never taken
+ * for the child of its own endpoint.
  *
  * @param probable whether the root repeats the call's request, or writes and either fills the
  *     call's time or has its context or W3C trace id. Otherwise it only lies inside the call
@@ -120,9 +120,13 @@ public record LostLink(Event call, Event root, boolean probable) {
         MessageSenders.findSender(root).equals(Optional.of(call.getId()))
             || (w3cTraceId.isPresent()
                 && w3cTraceId.equals(parent.findRootEntry().flatMap(W3cTraceIds::findId)));
-    if (endMicros > call.position().endMicros() + root.getUncertaintyMicros(call)
-        || !(sameTrace || shareId(call, child, keyHash))) {
+    if (endMicros > call.position().endMicros() + root.getUncertaintyMicros(call)) {
       return Optional.empty();
+    }
+    if (!sameTrace && !shareId(call, child, keyHash)) {
+      // A hop may translate every id, but a GET is not taken to cause a request that races.
+      return Optional.of(new LostLink(call, root, false))
+          .filter(unused -> !sent.method().equals("GET"));
     }
     long childMicros = endMicros - root.position().startMicros();
     long hopMicros = call.position().endMicros() - call.position().startMicros() - childMicros;

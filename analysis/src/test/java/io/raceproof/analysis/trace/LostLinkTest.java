@@ -7,11 +7,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.clock.CausalContext;
 import io.raceproof.protocol.clock.Label;
+import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.MessageSenders;
+import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Trace;
+import io.raceproof.protocol.http.HttpBody;
+import io.raceproof.protocol.http.RecordedRequest;
+import io.raceproof.testsupport.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -35,8 +40,33 @@ class LostLinkTest {
   }
 
   @Test
+  void requestWithoutACommonIdIsOnlyAPossibleChild() {
+    assertThat(judgeRequest("/charges/777", "/restock/1001", 12, 300)).containsExactly(false);
+  }
+
+  @Test
+  @KnownBug("translating-get-hop")
+  void requestInsideAGetWithoutACommonIdIsAPossibleChild() {
+    Event call = createExchange(EventKind.CALL, 1, "1", "shop", "/sync/777", 10, 310);
+    Operation operation = call.operation();
+    Bytes request =
+        new RecordedRequest("GET", "/sync/777", List.of(), HttpBody.of(Bytes.EMPTY)).encode();
+    Trace parent =
+        new Trace(
+            1,
+            List.of(
+                createExchange(EventKind.ENTRY, 1, "0", "shop", "/pay/1001", 0, 400),
+                call.withOperation(
+                    operation.withContent(request, operation.response(), Bytes.EMPTY))));
+    Trace child =
+        new Trace(
+            2, List.of(createExchange(EventKind.ENTRY, 2, "0", "cart", "/set/1001", 20, 300)));
+
+    assertThat(LostLink.listLinks(child, List.of(parent), KEY.hashKey())).isNotEmpty();
+  }
+
+  @Test
   void ordinaryTrafficDuringAThirdPartyCallIsNoChild() {
-    assertThat(judgeRequest("/charges/777", "/restock/1001", 12, 300)).as("no common id").isEmpty();
     assertThat(judgeRequest("/charges/1001", "/pay/1001", 12, 300)).as("same endpoint").isEmpty();
     assertThat(judgeRequest("/charges/1001", "/cancel/1001", 5, 300)).as("starts before").isEmpty();
     assertThat(judgeRequest("/charges/1001", "/cancel/1001", 12, 320)).as("ends after").isEmpty();

@@ -4,6 +4,7 @@ import static io.raceproof.stores.redis.model.RedisSeedHints.UNKNOWN_TTL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.testsupport.KnownBug;
 import org.junit.jupiter.api.Test;
 
 class TtlEstimatorTest {
@@ -23,6 +24,15 @@ class TtlEstimatorTest {
     assertThat(estimator.estimateMillis(SITE_ID)).isZero();
 
     estimator.recordExpiry(Bytes.ofUtf8("cart:2"));
+    assertThat(estimator.estimateMillis(SITE_ID)).isEqualTo(UNKNOWN_TTL);
+  }
+
+  /** This process sees neither the expiry that another service sets, nor a key that has it. */
+  @Test
+  @KnownBug("foreign-expiry")
+  void doesNotTakeAnUnprobedKeyAsPersistentFromOneOtherKey() {
+    estimator.recordProbe(SITE_ID, Bytes.ofUtf8("cart:1"), -1);
+
     assertThat(estimator.estimateMillis(SITE_ID)).isEqualTo(UNKNOWN_TTL);
   }
 

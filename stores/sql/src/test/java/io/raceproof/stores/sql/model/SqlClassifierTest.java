@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.stores.sql.model.SqlRequest.Kind;
+import io.raceproof.testsupport.KnownBug;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -128,6 +129,15 @@ class SqlClassifierTest {
                 .map(access -> access.resource().key())
                 .toList())
         .hasToString(expected);
+  }
+
+  @Test
+  @KnownBug("routine-repair")
+  void callOfARoutineShowsThatItMayWrite() {
+    assertThat(
+            classifier.listUnparsedWrites(
+                List.of(createExecution("CALL rebuild_totals()", ONE_ROW))))
+        .isNotEmpty();
   }
 
   @Test
