@@ -19,6 +19,7 @@ The table has the bugs that were known at `16e159c7`, and all that were found in
 | An area and a number | A tester's find |
 | review | A review of the design, by reading |
 | check | A tester's find in the fixes |
+| variations | Shown by the corpus's variations |
 | fixes | Found while fixing, mostly by reading: narrower forms of a fixed bug, and costs of its fix |
 
 A name with a slash is a group of [`cases/run-groups`](../cases/README.md), and a name in parentheses after a test is its `@KnownBug` mark.
@@ -37,21 +38,21 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | L6 | A killed emitter's unacknowledged events are lost | Scope | `bin/fault-test --faults kill_emitter` checks that the loss is declared | Only acknowledged events are promised |
 | L7 | On saturated CPUs, restarts make the fleet sample or drop events | Scope | None | The gaps are declared, as promised for overload |
 | F1 | Correct code is reported if a caller above the slice stores the loser's status | Fixed | `SlicedCheckoutIT.safeguardOutsideTheSlicePreventsAReport`, `sliced/deep-stored-status` | [stubs-decide-a-proof](bugs/stubs-decide-a-proof.md) |
-| F2 | Correct code is reported if the loser's stored status is a number or inside a document | Open | None | Fixed for the service's own branches (`RefusalByBranchTest`, [refusal-guessed-from-text](bugs/refusal-guessed-from-text.md)). Remains if a library, a script or SQL chooses the status, and the checker still accepts such a claim |
+| F2 | Correct code is reported if the loser's stored status is a number or inside a document | Open | `RefusalByBranchTest` (`returned-status`) | [status-without-a-branch](bugs/status-without-a-branch.md). Fixed for a negative quantity, a computed status and a stored row count. Remains for a double use whose status is what a store returned, and the checker still accepts such a claim |
 | F3 | A correct deep checkout is reported if acceptance and refusal differ only in a decimal or a hexadecimal code | Fixed | `SlicedCheckoutIT.safeguardOutsideTheSlicePreventsAReport` | [stubs-decide-a-proof](bugs/stubs-decide-a-proof.md). These two forms have no case of their own |
 | F4 | A correct flow is reported if a sibling's duplicate check looks like a cache | Fixed | `SlicedCheckoutIT.safeguardOutsideTheSlicePreventsAReport` | [stubs-decide-a-proof](bugs/stubs-decide-a-proof.md) |
-| F5 | Ordered requests are reported behind a hop that drops the context | Open | None | |
-| F6 | An oversell is reported if a hop hides a refusal that no recording shows | Open | None | [stubs-decide-a-proof](bugs/stubs-decide-a-proof.md). Now also behind a hop that wraps the reply in one JSON field |
-| F7 | Races that their owner accepts, such as a soft budget or quota, are reported | Open | None | |
-| F8 | A correct saturating counter is reported as an oversell | Open | None | [saturating-counter](bugs/saturating-counter.md) |
-| F9 | A `business` key whose last write rightly wins is reported | Open | `creativerotation` of corpus set 8, with every key `business` | |
+| F5 | Ordered requests are reported behind a hop that drops the context | Open | `LostLinkTest` (`translating-get-hop`) | [hop-translates-ids](bugs/hop-translates-ids.md). Fixed without a common id (`finds/slices/hop-anonymous`). Remains for a `GET`, and a request that outlasts the call |
+| F6 | An oversell is reported if a hop hides a refusal that no recording shows | Open | `open/slices/hop-backorder` | [caller-that-cannot-run](bugs/caller-that-cannot-run.md). Also behind a hop that wraps the reply in one JSON field |
+| F7 | Races that their owner accepts, such as a soft budget or quota, are reported | No possible fix | `AcceptedRaceTest` | [accepted-races](accepted-races.md) |
+| F8 | A correct saturating counter is reported as an oversell | Fixed | `ToleratedRaceTest.guardedDecrementThatIgnoresItsRowCountIsAnAnomaly` | [saturating-counter](bugs/saturating-counter.md). It was already an anomaly in the model, so the test has never failed |
+| F9 | A `business` key whose last write rightly wins is reported | No possible fix | `AcceptedRaceTest` | [accepted-races](accepted-races.md) |
 | F10 | Blind sets 7 and 8 had false reports at the first try | Open | None | Those flows were then used for fixes, and no unseen set has run since |
 | F11 | Under `reporting: likely`, or after the decision `bug`, a `predicted` race is reported despite a safeguard outside the sandbox | Open | `corpus/verify --set 7` and `--set 8`, with `reporting: likely` | |
 | F12 | Windows do not wait for an emitter that never connected or was wrongly retired | Open | `EmitterLifecycleTest` (`P5`) | |
 | F13 | With two collectors stopped, replays lack their readers, so a repaired race is reported | Fixed | `WitnessLookupTest`, `ReplacedCollectorTest` | [absent-readers](bugs/absent-readers.md) |
 | F14 | A refund through an instrumented callee is sought in only 512 batches | Open | None | [refund-in-a-gap](bugs/refund-in-a-gap.md). Fixed for an instrumented callee (`OffsettingCallTest`, `WitnessLookupTest`). A `3e4ec1ee` agent's calls remain |
 | F15 | An unrecorded value that switches a safeguard on is only sampled | Open | None | [W12](bugs/W12.md) |
-| F16 | Midnight between two runs on a database's clock looks like a difference | Open | None | |
+| F16 | Midnight between two runs on a database's clock looks like a difference | Open | `NoiseMaskTest` (`midnight`) | |
 | F17 | A replay can reverse two writes that an outside relay ordered | Open | None | Did not recur on one machine |
 | F18 | A value that a process caches at its start is not masked as noise | Open | None | Did not recur in one run |
 | F19 | A leader that resumes after a pause posts a report again under another delivery id | Fixed | `AnnouncementsTest` | [one-flag-for-all-receivers](bugs/one-flag-for-all-receivers.md) |
@@ -142,7 +143,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | T14 | After an upgrade from `3e4ec1ee`, 2 of 85 queued signatures stayed `pending` for five minutes | Open | None | |
 | U1 | About half of all real races are only anomalies | Open | `open/undecided/`, `open/stale-answers` | |
 | U2 | Four of the fleet's oversells end as anomalies | Open | `bin/fleet verify --rows 85` | |
-| U3 | A race is only an anomaly if a caller above it fails in the sandbox | Open | None | Now also a lost write ([stubs-decide-a-proof](bugs/stubs-decide-a-proof.md)) |
+| U3 | A race is only an anomaly if a caller above it fails in the sandbox | Open | `open/slices/missing-gateway` | [caller-that-cannot-run](bugs/caller-that-cannot-run.md). Also a lost write |
 | U4 | An oversell by a consumer, or with `Retry-After` on a permanent refusal, is only an anomaly | Open | None | |
 | U5 | A duplicate row without an amount, and three further flows, are only anomalies | Open | None | |
 | U6 | About one correct flow in five gets an anomaly | Open | `corpus/verify --set 6` | |
@@ -421,8 +422,8 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | fixes-17 | A command without a `revision` can apply late if a proxy holds it | Open | None | [repeated-command](bugs/repeated-command.md) |
 | fixes-18 | A refund inside a declared gap is not seen, so the report stays | Open | `RecheckTest` (`gap-before-outage`) | [refund-in-a-gap](bugs/refund-in-a-gap.md). Fixed (`RecheckTest`), except for a service's first call to the host in a gap of unknown events, and a gap just before an outage of all controllers |
 | fixes-19 | Of one class's duplicates within a minute, only the last is replayed | Open | `RecheckTest` (`sampled-duplicates`) | [backoff-after-refunds](bugs/backoff-after-refunds.md) |
-| fixes-20 | A reader that cannot run in the sandbox is assumed to repair nothing | Open | None | [failed-experiment-means-no](bugs/failed-experiment-means-no.md) |
-| fixes-21 | An unprobed Redis key counts as persistent if only another service sets its expiry | Open | None | [failed-experiment-means-no](bugs/failed-experiment-means-no.md) |
+| fixes-20 | A reader that cannot run in the sandbox is assumed to repair nothing | Fixed | `UnknownInputTest.provesNoLostWriteIfAReaderThatMayRepairItCannotRun` | [failed-experiment-means-no](bugs/failed-experiment-means-no.md) |
+| fixes-21 | An unprobed Redis key counts as persistent if only another service sets its expiry | Open | `TtlEstimatorTest` (`foreign-expiry`) | [failed-experiment-means-no](bugs/failed-experiment-means-no.md) |
 | fixes-22 | A job whose work list comes from a stub is trusted to repair again | Fixed | `ShownHarmTest` | [repair-that-never-happens](bugs/repair-that-never-happens.md) |
 | fixes-23 | An invariant on a counter that no request reads is `inconclusive` | Open | None | [placeholder-counter](bugs/placeholder-counter.md) |
 | fixes-24 | A rerun misses a test of a minimized word by a library or a large map | Open | None | [token-guesses](token-guesses.md). Fixed for a prefix, a suffix and a regular expression's literals (`RerunIT`) |
@@ -431,11 +432,11 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | fixes-27 | A report reruns only one occurrence of each variant | Open | None | [first-proof-is-kept](bugs/first-proof-is-kept.md) |
 | fixes-28 | The rerun of an older bundle without its callers misses a check that moves into them | Open | None | [rerun-of-a-slice](bugs/rerun-of-a-slice.md) |
 | fixes-29 | A race is an anomaly if its validation cannot run, as when the sandbox lacks memory for all services | Open | None | [whole-run-validation](whole-run-validation.md) |
-| fixes-30 | Copied headers that reach different processes, or an older agent, still split a trace | Open | None | [hop-forwards-all-headers](bugs/hop-forwards-all-headers.md) |
+| fixes-30 | Copied headers that reach different processes, or an older agent, still split a trace | Open | None | [hop-forwards-all-headers](bugs/hop-forwards-all-headers.md). Consecutive copies to two services give no finding (`finds/slices/hop-split`). Overlapping ones and an older agent are untested |
 | fixes-31 | A lagging consumer is not awaited if it has never had a message, is a second group, or has a channel with an id | Open | None | [lagging-consumer](bugs/lagging-consumer.md) |
 | fixes-32 | A redelivery after a crash or rebalance, and a plain loop's retry from memory, are not seen | Open | None | [ignored-redelivery](bugs/ignored-redelivery.md) |
 | fixes-33 | A candidate does not wait for a timer that has not fired, or a queue that no worker has polled | Open | None | [background-work-counted-as-finished](bugs/background-work-counted-as-finished.md). A timer no longer clears a race (`OutsideWorkIT`) |
-| fixes-34 | A repair by a stored routine or `COPY` is not seen | Open | None | [unrecorded-repair-jobs](bugs/unrecorded-repair-jobs.md) |
+| fixes-34 | A repair by a stored routine or `COPY` is not seen | Open | `SqlClassifierTest` (`routine-repair`) | [unrecorded-repair-jobs](bugs/unrecorded-repair-jobs.md) |
 | fixes-35 | With the validation, a real oversell at depth 30 has no report 130 s after the traffic | Fixed | `SequenceSearchTest` | [deep-oversell-unreported-at-timeout](bugs/deep-oversell-unreported-at-timeout.md) |
 | fixes-36 | After the fix of proofs-13, no oversell was proven on a Redis client's event loop | Fixed | `RedisSafetyIT.commandOfAnEventLoopHasTheTtlOfItsKey`, `ReactiveReplayIT` | [event-loop-ttl](bugs/event-loop-ttl.md) |
 | check-1 | Of two merged backups, the older one's decision wins | Fixed | `ForeignRecordsTest`, `finds/operator/merge-older-decision` | [merge-kept-an-older-decision](bugs/merge-kept-an-older-decision.md) |
@@ -448,7 +449,11 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | check-8 | An oversell, or a lost write that keeps its key's time to live, is only an anomaly if the agent cannot send `PTTL` | Open | None | Found by reading. A cost of the fix of proofs-13 |
 | check-9 | A random Base64 header of a provider vetoes a double charge | Fixed | `DivergentRepliesTest`, `finds/slices/base64-header` | [base64-id-vetoes-a-report](bugs/base64-id-vetoes-a-report.md) |
 | check-10 | A branch of the org.json parser makes an oversell an anomaly | Fixed | `ComparisonTransformerTest` | [parser-branch-is-a-reaction](bugs/parser-branch-is-a-reaction.md) |
-| check-11 | An oversell is only an anomaly if its reply holds the stock, and its code branches on that number for a log line | Open | `open/slices/sold-out-log` | [log-branch-is-a-reaction](bugs/log-branch-is-a-reaction.md) |
+| check-11 | An oversell is only an anomaly if its reply holds the stock, and its code branches on that number for a log line | Fixed | `RefusalByBranchTest`, `finds/slices/sold-out-log` | [log-branch-is-a-reaction](bugs/log-branch-is-a-reaction.md) |
+| variations-1 | Callers multiply the schedules of a race under a lock, so correct flows are `inconclusive` | Fixed | `ScheduleSearchTest` | [calls-sorted-before-commands](bugs/calls-sorted-before-commands.md) |
+| variations-2 | A double charge is only an anomaly if its loser's rollback overlaps the winner's commit | Fixed | `WitnessGateTest` | [rollback-beside-a-commit](bugs/rollback-beside-a-commit.md) |
+| variations-3 | Probes fail on ids that are words, and a proxy makes each word of a path an id | Fixed | `CorpusVariationIT` | [word-ids-in-probes](bugs/word-ids-in-probes.md) |
+| variations-4 | A double use is only an anomaly if its row's id is decoded from a word of the request | Open | `corpus/verify --set 8 --flows bankreturn --vary word-ids` | [irrelevant-changes](irrelevant-changes.md) |
 | check-12 | A double charge is only an anomaly if its replies share a merchant's id | Fixed | `ThirdPartyRepeatTest`, `finds/slices/merchant-id` | [shared-id-is-one-receipt](bugs/shared-id-is-one-receipt.md) |
 | check-13 | No test covers the choice of the leader's bulk queues, `CpuSaturation`, or the analysis backlog's bound in seconds | Open | None | [review-of-controller-tests](review-of-controller-tests.md) |
 | check-14 | A reader's probe that gets no response gives a false report | Fixed | `ProbeRunnerTest` | [unanswered-probe](bugs/unanswered-probe.md) |
