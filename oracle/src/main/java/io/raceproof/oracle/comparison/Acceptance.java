@@ -8,7 +8,10 @@ import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.run.RunStep;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Whether an actor did its work in a run, judged against what it does alone. */
 public enum Acceptance {
@@ -51,17 +54,20 @@ public enum Acceptance {
    */
   private static boolean mayBeRedelivered(Behavior actual, Behavior expected) {
     List<String> performedKeys = actual.listOperationKeys();
+    Set<Long> deliveryTraceIds =
+        streamDeliveries(expected)
+            .map(delivery -> delivery.position().traceId())
+            .collect(Collectors.toSet());
     Optional<Event> omitted =
         expected.steps().stream()
             .filter(step -> step.event().kind() == EventKind.COMMAND)
+            .filter(step -> deliveryTraceIds.contains(step.event().position().traceId()))
             .reduce((earlier, later) -> later)
             .filter(
                 step ->
                     !performedKeys.contains(step.stepKey()) && step.event().messages().isEmpty())
             .map(RunStep::event);
-    return actual
-        .streamEvents()
-        .filter(event -> event.kind() == EventKind.ENTRY && !event.messages().isEmpty())
+    return streamDeliveries(actual)
         .map(Event::operation)
         .anyMatch(
             delivery ->
@@ -78,5 +84,11 @@ public enum Acceptance {
                                                     .toUtf8()
                                                     .contains(access.resource().key())))
                         .isPresent());
+  }
+
+  private static Stream<Event> streamDeliveries(Behavior behavior) {
+    return behavior
+        .streamEvents()
+        .filter(event -> event.kind() == EventKind.ENTRY && !event.messages().isEmpty());
   }
 }
