@@ -14,4 +14,4 @@
 - **Options:** By status alone, the recorded corpus lost 1 of 398 cleared correct flows, `versionedproduct`. But every fix by JPA's `@Version` without an exception handler answers 500, and would never be `fixed`.
   Repeating the failed request shows nothing, because the second refresh succeeds once the first has ended.
 - **Test:** `ShownHarmTest.takesAServerErrorForAnAbortOnlyAfterAFailedGuard`, and the statuses 400 and 500 of the test above.
-- **Cost:** A lock in a script or in memory whose loser gets 400 or 500 is undecided. A redirect to a login page counts as a success, and is still cleared.
+- **Cost:** A lock in a script or in memory whose loser gets 400 or 500 is undecided. A redirect that no serial order gives counts as an error. An error with status 200 is still cleared.

@@ -37,6 +37,8 @@ record SpuriousRejections(Comparison raw) {
 
   private static final Pattern SUCCESS = Pattern.compile("HTTP [23]\\d\\d|grpc-status 0");
 
+  private static final Pattern REDIRECT = Pattern.compile("HTTP 30[12378]");
+
   /** These tell a client that it has lost a conflict, or may send its request again. */
   private static final Pattern ABORT =
       Pattern.compile("HTTP (408|409|412|423|425|429|503)|grpc-status (8|10|14)");
@@ -117,9 +119,20 @@ record SpuriousRejections(Comparison raw) {
         .flatMap(
             actor ->
                 findStatus(raw.getSuspect(), actor)
-                    .filter(SUCCESS.asMatchPredicate().negate())
+                    .filter(
+                        status ->
+                            !SUCCESS.matcher(status).matches() || isOnlyRedirect(status, actor))
                     .map(status -> new Rejection(actor, status))
                     .stream());
+  }
+
+  /** A redirect that no serial order gives may lead to a login page. */
+  private boolean isOnlyRedirect(String status, int actor) {
+    return REDIRECT.matcher(status).matches()
+        && raw.streamFullRuns()
+            .noneMatch(
+                serial ->
+                    findStatus(serial, actor).filter(REDIRECT.asMatchPredicate()).isPresent());
   }
 
   /** The status of gRPC follows that of its HTTP response. */
