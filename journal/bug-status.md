@@ -58,18 +58,18 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | F19 | A leader that resumes after a pause posts a report again under another delivery id | Fixed | `AnnouncementsTest` | [one-flag-for-all-receivers](bugs/one-flag-for-all-receivers.md) |
 | C1 | A race or a wrong fix is cleared if its threshold is in SQL, a script or a library | Open | None | [milestone-in-a-statement](bugs/milestone-in-a-statement.md). Fixed for a number in a statement or script (`ThresholdSearchIT`) |
 | C2 | A slice clears a race with a deciding counter as a stub | Open | None | Fixed if production showed an anomaly on a coupled key, or the counter's callee answered the requests differently (`SliceSearchTest`, `InertKeysTest`, [slice-clears-what-it-omits](bugs/slice-clears-what-it-omits.md)) |
-| C3 | Clock uncertainty lets a harmless occurrence refute a race | Open | None | [uncertain-overlap](bugs/uncertain-overlap.md). Fixed for a request's start (`OutsideOrderTest`). A stub's reply remains |
+| C3 | Clock uncertainty lets a harmless occurrence refute a race | Open | `OutsideOrderTest` (`uncertain-reply`) | [uncertain-overlap](bugs/uncertain-overlap.md). Fixed for a request's start (`OutsideOrderTest`). A stub's reply remains |
 | C4 | Behind a backlog, a race that only a new caller makes harmful is `shed` | Open | None | Its signature is now `incomplete` instead of `refuted` (`UntestedClassTest`, [refuted-with-untested-classes](bugs/refuted-with-untested-classes.md)). The race is still not replayed |
 | C5 | A race is `refuted` if it needs a schedule that the search omits | Open | None | [further-actors](bugs/further-actors.md) |
 | C6 | A wrong fix is `fixed` if library code tests the Redis value that turns it off | Open | `entityhash` of `cases/verdicts` | [kill-switch](bugs/kill-switch.md). Fixed for a lookup in a list (`DecidingValuesTest`) |
 | C7 | A wrong fix is `fixed` if its lock's name is a digest of a per-instance setting | Open | None | |
 | C8 | Reversed `POST` calls to a third party are `refuted` if they carry a computed value | Fixed | `ReversedReplacementTest` | [reversed-calls](bugs/reversed-calls.md) |
-| C9 | A race with a webhook is `refuted` if no id shows the webhook's cause | Open | None | [expected-order](bugs/expected-order.md). Fixed for an allocated id, and for a record that does not exist yet (`IssueOrderIT`) |
+| C9 | A race with a webhook is `refuted` if no id shows the webhook's cause | Open | `OutsideCausesTest` (`webhook-on-existing-record`) | [expected-order](bugs/expected-order.md). Fixed for an allocated id, and for a record that does not exist yet (`IssueOrderIT`) |
 | C10 | A race whose read and write are separate requests behind a hop that drops the context is `refuted` | Open | None | |
-| C11 | A candidate is judged without a silent second consumer, or a branch that has left the log | Open | None | |
+| C11 | A candidate is judged without a silent second consumer, or a branch that has left the log | Open | `WaitingAssemblyTest` (`second-group`) | |
 | C12 | A decision also covers keys and fields that differ in a word of the request | Open | `ProofsTest` (`word-as-only-id`) | [word-id-in-a-decision](bugs/word-id-in-a-decision.md). Fixed for keys with another id (`ProofsTest`) |
 | C13 | A long workflow, or one whose requests share only a login, is not joined | Open | None | [W16](bugs/W16.md) |
-| C14 | A handler's work after its response counts as before its caller's next step | Open | None | [W22](bugs/W22.md) |
+| C14 | A handler's work after its response counts as before its caller's next step | Open | `UnfinishedWorkTest` (`work-after-foreign-response`) | [W22](bugs/W22.md) |
 | C15 | At the first try, 2 of 47 blind bugs and 2 of 38 races of public applications were `refuted` | Open | None | The first two are anomalies now, and no unseen set has run since |
 | M1 | An access that a slow request holds back misses its partner in a small heap | Open | None | |
 | M2 | One occurrence by a second caller may never be sampled | Open | None | [misses-7](bugs/misses-7.md) |
@@ -333,7 +333,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | rollout-15 | Of a pull secret's logins for one host, only the first is used | Fixed | `RegistryRepositoryTest`, `finds/rollout/scoped-logins` | [scoped-registry-logins](bugs/scoped-registry-logins.md) |
 | incidents-1 | A correct cache of a third party's id is reported as an oversell | Fixed | `RefusalByBranchTest`, `finds/incidents/s96` | [refusal-guessed-from-text](bugs/refusal-guessed-from-text.md) |
 | incidents-2 | A charge without an order, after an unawaited write, is `refuted` | Fixed | `IssueOrderIT`, `finds/incidents/r47` | [expected-order](bugs/expected-order.md) |
-| incidents-3 | A logout by two concurrent token refreshes is `refuted` | Fixed | `ShownHarmTest`, `finds/incidents/r48` | [spurious-rejection](bugs/spurious-rejection.md) |
+| incidents-3 | A logout by two concurrent token refreshes is `refuted` | Open | `ShownHarmTest` (`error-in-body`) | [spurious-rejection](bugs/spurious-rejection.md). Fixed for every status but 2xx (`ShownHarmTest`, `finds/incidents/r48`) |
 | incidents-4 | A poller with a cursor skips an outbox row, and is `refuted` | Fixed | `IssueOrderIT` | [expected-order](bugs/expected-order.md) |
 | incidents-5 | A payment webhook that overtakes its order's commit is `refuted`, as in C9 | Fixed | `IssueOrderIT` | [expected-order](bugs/expected-order.md) |
 | incidents-6 | An overdraft by two Kafka consumers is only an anomaly, as in U4 | Open | None; the flow `r52` of `cases/finds/incidents` shows it, but that harness accepts an anomaly | |
@@ -433,7 +433,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | fixes-28 | The rerun of an older bundle without its callers misses a check that moves into them | Open | None | [rerun-of-a-slice](bugs/rerun-of-a-slice.md) |
 | fixes-29 | A race is an anomaly if its validation cannot run, as when the sandbox lacks memory for all services | Open | None | [whole-run-validation](whole-run-validation.md) |
 | fixes-30 | Copied headers that reach different processes, or an older agent, still split a trace | Open | None | [hop-forwards-all-headers](bugs/hop-forwards-all-headers.md). Consecutive copies to two services give no finding (`finds/slices/hop-split`). Overlapping ones and an older agent are untested |
-| fixes-31 | A lagging consumer is not awaited if it has never had a message, is a second group, or has a channel with an id | Open | None | [lagging-consumer](bugs/lagging-consumer.md) |
+| fixes-31 | A lagging consumer is not awaited if it has never had a message, is a second group, or has a channel with an id | Open | `WaitingAssemblyTest` (`second-group`) | [lagging-consumer](bugs/lagging-consumer.md) |
 | fixes-32 | A redelivery after a crash or rebalance, and a plain loop's retry from memory, are not seen | Open | None | [ignored-redelivery](bugs/ignored-redelivery.md) |
 | fixes-33 | A candidate does not wait for a timer that has not fired, or a queue that no worker has polled | Open | None | [background-work-counted-as-finished](bugs/background-work-counted-as-finished.md). A timer no longer clears a race (`OutsideWorkIT`) |
 | fixes-34 | A repair by a stored routine or `COPY` is not seen | Open | `SqlClassifierTest` (`routine-repair`) | [unrecorded-repair-jobs](bugs/unrecorded-repair-jobs.md) |
@@ -480,7 +480,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | frameworks-12 | A double charge in a parallel stream is `inconclusive` | Fixed | `RunLogTest`, `finds/frameworks/parallel-stream` | [parallel-calls-of-one-site](bugs/parallel-calls-of-one-site.md) |
 | frameworks-13 | A secret in a key of Spring's Redis cache stays in clear | Fixed | `KeyNamesTest`, `finds/frameworks/cache-key` | [cache-key-with-two-colons](bugs/cache-key-with-two-colons.md) |
 | frameworks-14 | The row in PostgreSQL's error stays in clear in a response | Fixed | `FailClosedTest` | [failing-row-in-a-response](bugs/failing-row-in-a-response.md) |
-| frameworks-15 | A double charge that a map hands to a job is refuted | Fixed | `OutsideWorkIT`, `finds/frameworks/pending-map` | [work-outside-the-trace](bugs/work-outside-the-trace.md) |
+| frameworks-15 | A double charge that a map hands to a job is refuted | Fixed | `OutsideWorkIT`, `finds/frameworks/pending-map` | [work-outside-the-trace](bugs/work-outside-the-trace.md). A number or a library's own structure is still not seen |
 | frameworks-16 | A short lease whose end a PostgreSQL routine or view tests by `now()` is `fixed` | Fixed | `OutsideWorkIT`, `finds/frameworks/routine-lease` | [database-clock-stands-still](bugs/database-clock-stands-still.md) |
 | checkouts-1 | A duplicate whose work item a job takes between the two writes is `refuted` | Fixed | `ShownHarmTest` | [merged-work-items](bugs/merged-work-items.md) |
 | checkouts-2 | A cancellation that overtakes its timed-out step is `refuted` | Fixed | `IssueOrderTest` | [expected-order](bugs/expected-order.md) |

@@ -7,6 +7,7 @@ import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.config.Dependency;
 import io.raceproof.protocol.config.Glob;
 import io.raceproof.protocol.finding.Harm;
+import io.raceproof.testsupport.KnownBug;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -97,6 +98,7 @@ class ShownHarmTest {
   @CsvSource({
     "401, ANOMALY",
     "404, ANOMALY",
+    "302, INCONCLUSIVE",
     "400, INCONCLUSIVE",
     "500, INCONCLUSIVE",
     "409, CLEARED",
@@ -142,6 +144,12 @@ class ShownHarmTest {
 
     assertThat(Judgments.getState(laboratory.judgeInterleavings(Declarations.NONE)))
         .isEqualTo(expected);
+  }
+
+  @Test
+  @KnownBug("error-in-body")
+  void clearsNoErrorWithStatus200ThatOnlyAnOverlapCauses() {
+    omitsARefusedRequestOnlyIfItsStatusIsAnAbort(200, State.INCONCLUSIVE);
   }
 
   static ModelLaboratory createDeposits(Map<String, String> seed, String name) {

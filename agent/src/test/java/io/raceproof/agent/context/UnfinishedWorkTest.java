@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.raceproof.agent.site.SiteCapture;
 import io.raceproof.emitter.DeferredEvent;
 import io.raceproof.protocol.clock.HybridClock;
+import io.raceproof.protocol.clock.StepPath;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
@@ -13,6 +14,7 @@ import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.event.WorkMarker;
 import io.raceproof.redaction.Redactor;
+import io.raceproof.testsupport.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -70,6 +72,19 @@ class UnfinishedWorkTest implements Backend {
     }
 
     assertThat(hasUnfinishedWork()).isFalse();
+  }
+
+  @Test
+  @KnownBug("work-after-foreign-response")
+  void handlersStepAfterAnotherTasksResponseIsDetached() {
+    Entry entry = Entry.startRequest(null, "POST /orders", 0, () -> Redactor.DISABLED);
+    try (Activation ignored = Tracer.activateWorker(entry.getTask().fork())) {
+      var unused = entry.respond();
+    }
+
+    StepPath path = entry.getTask().beginOperation(/* forks= */ false).path();
+
+    assertThat(path.getStep(0)).isEqualTo(StepPath.DETACHED_STEP);
   }
 
   private void forkTask() {

@@ -38,6 +38,7 @@ import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.MissingEvidence;
 import io.raceproof.protocol.witness.Signature;
 import io.raceproof.protocol.witness.Witness;
+import io.raceproof.testsupport.KnownBug;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -153,6 +154,20 @@ class WaitingAssemblyTest implements Scheduler, Lookups, Worker, CandidateSink {
 
     assertThat(getStoredCandidate().traces()).hasSize(3);
     assertThat(getStoredCandidate().omissions()).isEmpty();
+  }
+
+  @Test
+  @KnownBug("second-group")
+  void candidateWaitsForASecondGroupOfOneService() {
+    declareConsumers("orders", "worker", "worker");
+    addPublishingAssembly(1, Protocol.KAFKA, "orders");
+    addDelivery("worker");
+    runFor(20 * SECOND);
+
+    addDelivery("worker");
+    runFor(8 * SECOND);
+
+    assertThat(getStoredCandidate().traces()).hasSize(3);
   }
 
   @Test

@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.config.Dependency;
 import io.raceproof.protocol.config.Glob;
+import io.raceproof.testsupport.KnownBug;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -76,6 +78,34 @@ class OutsideCausesTest {
     declarations = new Declarations(List.of(query), List.of(), List.of());
 
     assertThat(allowsReverseOrder(createIssuingRefund(), 300, UUID)).isTrue();
+  }
+
+  @Test
+  void doubtsTheOrderOfARequestForARecordThatTheCallerHasYetToCreate() {
+    assertThat(findCallbackOrder(createWebhook().addAbsentRead(350, "purchase:9001")))
+        .contains(List.of(0, 1));
+  }
+
+  @Test
+  @KnownBug("webhook-on-existing-record")
+  void doubtsTheOrderOfAWebhookThatChangesAnExistingRecord() {
+    assertThat(findCallbackOrder(createWebhook().addAccess(350, WRITE, "purchase:9001", 2)))
+        .contains(List.of(0, 1));
+  }
+
+  private static TraceBuilder createWebhook() {
+    return new TraceBuilder(2, 300, 800)
+        .setExchange("/webhooks?purchase=9001", "ok")
+        .setEndpoint("POST /webhooks");
+  }
+
+  private Optional<List<Integer>> findCallbackOrder(TraceBuilder webhook) {
+    TraceBuilder refund =
+        createRefund()
+            .addCall(200, 250, "/v1/refunds?purchase=9001", "{}")
+            .addAccess(500, WRITE, "purchase:9001", 1);
+    return new OutsideCauses(TraceBuilder.planPair(refund, webhook, declarations))
+        .findCallbackOrder();
   }
 
   private static TraceBuilder createRefund() {

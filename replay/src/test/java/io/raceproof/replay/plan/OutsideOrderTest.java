@@ -6,6 +6,7 @@ import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.config.Dependency;
 import io.raceproof.protocol.config.Glob;
 import io.raceproof.protocol.event.AccessType;
+import io.raceproof.testsupport.KnownBug;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -114,6 +115,21 @@ class OutsideOrderTest {
             Declarations.NONE);
 
     assertThat(listStartEdges(plan)).extracting(OutsideOrder.Edge::certain).containsOnly(false);
+    assertThat(OutsideOrder.ofLikelyEdges(plan).isEmpty()).isTrue();
+  }
+
+  @Test
+  @KnownBug("uncertain-reply")
+  void replyWithinTheClocksUncertaintyOfAWriteIsNoLikelyOrder() {
+    ReplayPlan plan =
+        TraceBuilder.planPair(
+            new TraceBuilder(1, 100, 900).addAccess(200, AccessType.APPEND, "orders", 2),
+            new TraceBuilder(2, 50, 900)
+                .addCall(60, 203, "/export", "ok")
+                .addAccess(204, AccessType.READ, "orders", 77)
+                .addAccess(400, AccessType.DELETE, "orders", 0),
+            Declarations.NONE);
+
     assertThat(OutsideOrder.ofLikelyEdges(plan).isEmpty()).isTrue();
   }
 

@@ -75,6 +75,23 @@ public final class TraceBuilder {
     return this;
   }
 
+  /** Moves the root entry to {@code endpoint}. */
+  TraceBuilder setEndpoint(String endpoint) {
+    Event root = events.get(0);
+    events.set(
+        0,
+        new Event(
+            root.kind(),
+            root.origin(),
+            Site.of("shop", endpoint, List.of()),
+            root.position(),
+            root.task(),
+            root.operation(),
+            root.accesses(),
+            root.messages()));
+    return this;
+  }
+
   /** Replaces the root entry's request and response. */
   public TraceBuilder setExchange(String uri, String reply) {
     events.set(0, events.get(0).withOperation(createExchange(":80", uri, reply)));
