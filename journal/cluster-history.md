@@ -28,6 +28,7 @@ A recovering voter compares it with its peers' before its gate opens. It yields 
 | The node joins empty, and sends the backup's records to the leader | Chosen |
 
 The merge adds decisions and the results of searches for refunds, then reports, then signatures with their queued candidates. The running history wins: an outcome that it has decided or undone, a finding that it has deleted and a variant that it has found again stay as they are.
+A variant that it has not posted yet is not posted if the backup has.
 So the second and third restore of one backup add nothing. The log waits in `raft.foreign`, which makes the merge resume after a crash, and the node is not ready and deletes no blob meanwhile.
 A backup under other node ids takes the same path, because Ratis cannot rename voters.
 

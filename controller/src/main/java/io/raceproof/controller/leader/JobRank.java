@@ -39,6 +39,23 @@ record JobRank(
               ? compareRanks(first, second)
               : Long.compare(second.appearanceMillis, first.appearanceMillis);
 
+  /** Returns a rank that precedes all others of {@code tier}. */
+  static JobRank createFirst(Job job, JobTier tier) {
+    return new JobRank(
+        tier,
+        SlotUsage.Cost.ZERO,
+        JobTier.NEW_ANOMALY,
+        /* usedSeconds= */ -1,
+        /* replayCount= */ 0,
+        job.priority(),
+        /* familiarity= */ 0,
+        job.witness().anomaly(),
+        /* congestedByteCount= */ 0,
+        job.id(),
+        job,
+        /* appearanceMillis= */ Long.MAX_VALUE);
+  }
+
   /** A chain of comparators that also read the jobs took a fifth of a busy leader's time. */
   private static int compareRanks(JobRank first, JobRank second) {
     int order = Boolean.compare(first.baseTier.isBackground(), second.baseTier.isBackground());

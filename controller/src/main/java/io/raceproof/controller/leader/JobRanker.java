@@ -48,6 +48,10 @@ record JobRanker(
     } else if (!cost.equals(SlotUsage.Cost.ZERO) && !baseTier.isBackground()) {
       tier = JobTier.SLOW;
     }
+    if (state.getReports().isPreviewJob(job)) {
+      // Its report is listed, and has no bundle until this job has run.
+      return JobRank.createFirst(job, tier == JobTier.SLOW ? baseTier : tier);
+    }
     long siteMillis = recent.getSitePairMillis(job);
     long replayCount =
         Math.max(

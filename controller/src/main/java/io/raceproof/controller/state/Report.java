@@ -479,6 +479,18 @@ public final class Report {
     }
   }
 
+  /** The receivers have already accepted {@code other}, the same variant in another history. */
+  void adoptAnnouncement(Report other) {
+    if (other.announced
+        && other.isProven()
+        && isProven()
+        && announcementCount == 0
+        && other.getSeverity().compareTo(getSeverity()) >= 0
+        && !isRetracted()) {
+      setAnnounced(true, /* upgraded= */ true);
+    }
+  }
+
   void markPreview(Job job, StateCommand.PreviewReport command) {
     previewJobId = job.id();
     linesHash = command.preview().linesHash();

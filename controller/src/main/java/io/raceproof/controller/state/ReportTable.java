@@ -163,6 +163,7 @@ public final class ReportTable {
     Optional<Report> same = group.stream().filter(foreign::isSameVariant).findFirst();
     if (same.isPresent()) {
       same.get().adoptBundle(foreign);
+      same.get().adoptAnnouncement(foreign);
     } else if (group.size() < MAX_GROUP_SIZE) {
       addReport(
           foreign.copyAs(group.isEmpty() ? groupId : groupId + "-" + (group.size() + 1), groupId));

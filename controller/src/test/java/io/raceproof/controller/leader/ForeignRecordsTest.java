@@ -151,6 +151,21 @@ class ForeignRecordsTest {
   }
 
   @Test
+  void reportThatTheOtherHistoryPostedIsNotPostedAgain() throws IOException {
+    for (TestLeader leader : List.of(foreign, running)) {
+      leader.reportWorker(TestLeader.WORKER, 1);
+      leader.replayWitness(Samples.createAnomaly(1), ReportPreviewTest.PROOF);
+    }
+    foreign.deliverPosts();
+    assertThat(foreign.listPosts()).isEmpty();
+    assertThat(running.listPosts()).hasSize(1);
+
+    running.submitCommand(StateCommand.encodeBatch(encodeBackup()));
+
+    assertThat(running.listPosts()).isEmpty();
+  }
+
+  @Test
   void decisionRightAfterAnEmptyStartCanBeRepeated() {
     running.state.resetState();
 

@@ -13,7 +13,6 @@ import io.raceproof.protocol.finding.FindingState;
 import io.raceproof.protocol.finding.ProofKind;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.json.Json;
-import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.testsupport.KnownBug;
 import java.io.IOException;
 import java.util.List;
@@ -114,9 +113,9 @@ class ReportPreviewTest {
         .previewProof(TestLeader.WORKER, lost.jobId(), PROOF.proof(), lost.decodeCandidate());
     assertThat(listReports(leader)).hasSize(2);
     for (int signature = 2; signature < 10; signature++) {
-      leader.submitWitness(Samples.createWitness(signature, 1, Anomaly.NONE));
+      leader.submitWitness(Samples.createAnomalyAt(signature, leader.now));
     }
-    leader.startTerm();
+    leader.advanceSeconds(15);
     leader.reportWorker(TestLeader.WORKER, 1);
 
     assertThat(leader.leaseJob().jobId()).isEqualTo(lost.jobId());
