@@ -221,7 +221,7 @@ public final class SandboxWorker implements AutoCloseable {
     Candidate candidate = leased.candidate;
     boolean slotReleased = false;
     try {
-      long pauseCount = pauses.countLongPauses();
+      PauseGuard guard = new PauseGuard(pauses);
       slot.clearSelectedBuilds();
       long settings = settingsFingerprint.getAsLong();
       Duration maxStaleness = configuration.get().declarations().maxStaleness();
@@ -235,35 +235,41 @@ public final class SandboxWorker implements AutoCloseable {
                   leased,
                   readers,
                   extended ->
-                      slot.proveCandidate(
-                          extended,
-                          configuration.get(),
-                          Objects.requireNonNull(provenCauses.get())
-                              .withReportedProofs(job.listRedundantProofs(sharedLength))
-                              .withAccepted(job.acceptedOutcomeIds()),
-                          new JobSources(
-                              readers,
-                              dismissals.selectCatalog(settings, fingerprints),
-                              early -> {
-                                if (pauses.countLongPauses() == pauseCount) {
-                                  previewProof(leased, slot, readers, early);
-                                }
-                              },
-                              () -> yieldJob(job, slot))))
-              : rerunReport(job, job.bundle(), slot, readers);
+                      guard.runReplay(
+                          () ->
+                              slot.proveCandidate(
+                                  extended,
+                                  configuration.get(),
+                                  Objects.requireNonNull(provenCauses.get())
+                                      .withReportedProofs(job.listRedundantProofs(sharedLength))
+                                      .withAccepted(job.acceptedOutcomeIds()),
+                                  new JobSources(
+                                      readers,
+                                      dismissals.selectCatalog(settings, fingerprints),
+                                      early -> {
+                                        if (guard.recordProof()) {
+                                          previewProof(leased, slot, readers, early);
+                                        }
+                                      },
+                                      () -> yieldJob(job, slot)))))
+              : guard.runReplay(
+                  () -> rerunReport(job, Objects.requireNonNull(job.bundle()), slot, readers));
       Set<SelectedBuild> selections = slot.getSelectedBuilds();
       if (!job.deployedDigests().isEmpty()) {
         verdict = ReplacedBuilds.explainVerdict(verdict, job.decodeRecording(), candidate);
       }
       slot.checkPulls();
       readers.checkLookups();
-      if (pauses.countLongPauses() != pauseCount) {
+      boolean preempted = !slots.isOpen(slot);
+      if (guard.hasPaused()) {
         // The sandbox remembers a start that timed out.
         preemptJob(slot, job.jobId());
+      }
+      if (guard.isVerdictAffected()) {
         LOGGER.warn("job {} will be repeated, because this worker was paused", job.jobId());
         return;
       }
-      if (!slots.isOpen(slot)) {
+      if (preempted) {
         LOGGER.info("job {} will be repeated, because another job preempted it", job.jobId());
         return;
       }
