@@ -50,17 +50,19 @@ final class CpuSaturation {
   private static boolean detectContention() {
     ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     long startNanos = System.nanoTime();
-    Duration startProcessTime = readProcessTime();
+    Duration startProcessTime = CpuShare.readProcessTime();
     long endThreadNanos = threads.getCurrentThreadCpuTime() + SPIN_NANOS;
     while (threads.isThreadCpuTimeEnabled() && threads.getCurrentThreadCpuTime() < endThreadNanos) {
       Thread.onSpinWait();
     }
     long waitNanos = System.nanoTime() - startNanos - SPIN_NANOS;
-    long otherThreadNanos = readProcessTime().minus(startProcessTime).toNanos() - SPIN_NANOS;
-    return waitNanos > MIN_WAIT_RATIO * SPIN_NANOS && otherThreadNanos > MIN_CORE_COUNT * waitNanos;
+    long otherThreadNanos =
+        CpuShare.readProcessTime().minus(startProcessTime).toNanos() - SPIN_NANOS;
+    return isOwnLoad(waitNanos, otherThreadNanos);
   }
 
-  private static Duration readProcessTime() {
-    return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
+  /** Both times are those that passed while one thread computed for {@link #SPIN_NANOS}. */
+  static boolean isOwnLoad(long waitNanos, long otherThreadNanos) {
+    return waitNanos > MIN_WAIT_RATIO * SPIN_NANOS && otherThreadNanos > MIN_CORE_COUNT * waitNanos;
   }
 }

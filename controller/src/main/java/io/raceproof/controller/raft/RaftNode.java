@@ -137,6 +137,7 @@ public final class RaftNode implements Consensus, Closeable {
   public byte[] handlePeerRequest(PeerMethod method, byte[] request) throws IOException {
     return switch (method) {
       case PROBE_LINK -> Json.encodeValue(monitor.getDelays());
+      case MEASURE_CPU -> Json.encodeValue(CpuShare.measureAvailableCores());
       case CHECK_SNAPSHOT ->
           Json.encodeValue(
               requireReplica().contradictsCommit(Json.decodeValue(request, LogPosition.class)));
@@ -402,7 +403,10 @@ public final class RaftNode implements Consensus, Closeable {
         .filter(voter -> !voter.id().equals(getNodeId()))
         .forEach(voter -> probeThreads.execute(() -> monitor.probePeer(voter, transport)));
     Optional<String> successorId = monitor.findSuccessor(getNodeId(), voters.size());
-    if (successorId.isPresent() && isLeader() && transfers.tryTransfer()) {
+    if (successorId.isPresent()
+        && isLeader()
+        && (transfers.tryTransfer()
+            || transfers.tryTransferIfStarved(() -> isStarved(voters, successorId.get())))) {
       LOG.warn(
           "Transferring the leadership to {}: the followers' round trips to {} are outliers: {}",
           successorId.get(),
@@ -410,6 +414,13 @@ public final class RaftNode implements Consensus, Closeable {
           monitor.describeDelays());
       replica.transferLeadership(successorId.get());
     }
+  }
+
+  /** Whether this node's own load saturates it only because it gets far less CPU than another. */
+  private boolean isStarved(List<Voter> voters, String successorId) {
+    return voters.stream()
+        .filter(voter -> voter.id().equals(successorId))
+        .anyMatch(voter -> CpuShare.isStarvedComparedTo(voter.address(), transport));
   }
 
   private void reopenReplica() throws IOException {

@@ -6,7 +6,7 @@ import java.util.function.LongSupplier;
 
 /**
  * Decides when a slow leader hands its role to a follower. That cures a faulty machine or link, but
- * makes an overload worse. One thread calls {@link #tryTransfer}.
+ * makes an overload worse. One thread tries the transfers.
  */
 final class TransferPolicy {
   private static final long TRANSFER_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(15);
@@ -19,22 +19,54 @@ final class TransferPolicy {
 
   private static final long MEASUREMENT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  private static final long COMPARISON_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long COMPARISON_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+  /** One comparison can meet a short burst of another program. */
+  private static final int REQUIRED_COMPARISON_COUNT = 2;
+
   private final LongSupplier nanoClock;
   private final BooleanSupplier saturation;
   private volatile long nextTransferNanos;
   private long measuredNanos;
   private int unsaturatedCount;
+  private long comparedNanos;
+  private int starvedCount;
 
   TransferPolicy(LongSupplier nanoClock, BooleanSupplier saturation) {
     this.nanoClock = nanoClock;
     this.saturation = saturation;
     measuredNanos = nanoClock.getAsLong();
+    comparedNanos = measuredNanos;
     nextTransferNanos = measuredNanos + TRANSFER_INTERVAL_NANOS;
   }
 
   /** Records that the leader has handed its role to this node. */
   void recordHandover() {
     nextTransferNanos = nanoClock.getAsLong() + HANDOVER_INTERVAL_NANOS;
+  }
+
+  /**
+   * Call it after {@link #tryTransfer} has failed. {@code starved} tells whether the successor
+   * would get far more CPU, which also cures a leader's own load.
+   */
+  boolean tryTransferIfStarved(BooleanSupplier starved) {
+    long nowNanos = nanoClock.getAsLong();
+    if (unsaturatedCount > 0
+        || nowNanos - nextTransferNanos < 0
+        || nowNanos - comparedNanos < COMPARISON_INTERVAL_NANOS) {
+      return false;
+    }
+    if (nowNanos - comparedNanos > COMPARISON_LIFETIME_NANOS) {
+      starvedCount = 0;
+    }
+    comparedNanos = nowNanos;
+    starvedCount = starved.getAsBoolean() ? starvedCount + 1 : 0;
+    if (starvedCount < REQUIRED_COMPARISON_COUNT) {
+      return false;
+    }
+    nextTransferNanos = nowNanos + TRANSFER_INTERVAL_NANOS;
+    return true;
   }
 
   /** Call it at each probe that finds this leader slow. Returns whether to transfer now. */

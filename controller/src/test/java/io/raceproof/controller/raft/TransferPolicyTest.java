@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 class TransferPolicyTest {
   private long nowNanos;
   private boolean saturated;
+  private boolean starved;
   private final TransferPolicy policy = new TransferPolicy(() -> nowNanos, () -> saturated);
 
   @Test
@@ -17,6 +18,16 @@ class TransferPolicyTest {
 
     saturated = false;
     assertThat(countTransfers(2)).isOne();
+  }
+
+  @Test
+  void saturatedLeaderHandsOverOnceTwoComparisonsFindItStarved() {
+    saturated = true;
+    assertThat(countTransfers(59)).isZero();
+
+    starved = true;
+    assertThat(countTransfers(5)).isZero();
+    assertThat(countTransfers(5)).isOne();
   }
 
   @Test
@@ -32,7 +43,7 @@ class TransferPolicyTest {
     int transferCount = 0;
     for (int probe = 0; probe < 2 * seconds; probe++) {
       nowNanos += TimeUnit.MILLISECONDS.toNanos(500);
-      transferCount += policy.tryTransfer() ? 1 : 0;
+      transferCount += policy.tryTransfer() || policy.tryTransferIfStarved(() -> starved) ? 1 : 0;
     }
     return transferCount;
   }
