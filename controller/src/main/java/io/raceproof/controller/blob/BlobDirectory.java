@@ -3,10 +3,13 @@ package io.raceproof.controller.blob;
 import io.raceproof.protocol.io.Directories;
 import io.raceproof.protocol.io.UncachedReader;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -21,6 +24,8 @@ import java.util.stream.Stream;
 /** One controller's blobs, each in an fsynced file named {@code SHA256-LENGTH}. Thread-safe. */
 public final class BlobDirectory implements BlobStore {
   private static final Pattern FILE_NAME = Pattern.compile("([0-9a-f]{64})-(\\d{1,9})");
+
+  private static final int MAX_WRITE_BYTES = 128 << 10;
 
   private final Path directory;
   private final UncachedReader uncached = new UncachedReader();
@@ -62,8 +67,14 @@ public final class BlobDirectory implements BlobStore {
       for (byte[] content : contents) {
         Path temporary = Files.createTempFile(directory, "", ".tmp");
         idsByTemporaryFile.put(temporary, BlobId.of(content));
-        Files.write(temporary, content);
-        Directories.forcePath(temporary);
+        try (FileChannel channel = FileChannel.open(temporary, StandardOpenOption.WRITE)) {
+          for (ByteBuffer buffer = ByteBuffer.wrap(content); buffer.position() < content.length; ) {
+            // Each thread keeps a direct buffer as large as its largest write.
+            channel.write(
+                buffer.limit(Math.min(content.length, buffer.position() + MAX_WRITE_BYTES)));
+          }
+          channel.force(true);
+        }
       }
       for (Map.Entry<Path, BlobId> entry : idsByTemporaryFile.entrySet()) {
         installFile(entry.getKey(), entry.getValue());

@@ -102,7 +102,8 @@ final class CountReplicator {
         coverage.listUnsavedWindowCounts(state),
         coverage.listUnsavedProgress(state),
         earlierShedCount + untested.getShedCount(),
-        coverage.getPurgeTime(state));
+        coverage.getPurgeTime(state),
+        coverage.listUnsavedSeconds(state));
   }
 
   /** Only the last chunk purges, so that a purged emitter's counts are saved first. */
@@ -116,7 +117,8 @@ final class CountReplicator {
               command.windows(),
               emitters.subList(start, end),
               command.shedClassCount(),
-              end == emitters.size() ? command.at() : Instant.EPOCH));
+              end == emitters.size() ? command.at() : Instant.EPOCH,
+              command.seconds()));
       start = end;
     } while (start < emitters.size());
   }

@@ -3,6 +3,7 @@ package io.raceproof.controller.leader;
 import io.raceproof.controller.raft.NoLeaderException;
 import io.raceproof.controller.state.ControllerState;
 import io.raceproof.controller.state.EpochMicros;
+import io.raceproof.controller.state.Membership;
 import io.raceproof.controller.state.StateCommand;
 import io.raceproof.protocol.cluster.CollectorStatus;
 import io.raceproof.protocol.cluster.EmitterProgress;
@@ -31,7 +32,6 @@ import org.jspecify.annotations.Nullable;
  * The latest status of each collector and progress of each emitter. Callers hold the state's lock.
  */
 final class CoverageTracker {
-  private static final int RECENT_SECOND_COUNT = 120;
 
   /** A smaller difference from a status's clock may be its time in transit. */
   private static final long MAX_TRANSIT_MICROS = 2_000_000;
@@ -153,7 +153,7 @@ final class CoverageTracker {
         latestDecidedAt = decidedAt;
       }
     }
-    while (recentSeconds.size() > RECENT_SECOND_COUNT) {
+    while (recentSeconds.size() > Membership.RECENT_SECOND_COUNT) {
       recentSeconds.pollFirstEntry();
     }
   }
@@ -191,22 +191,43 @@ final class CoverageTracker {
 
   WindowStatus getWindowStatus(ControllerState state) {
     Map<Long, StateCommand.WindowCounts> counts = state.getMembership().getWindowCounts();
-    List<CollectorStatus.WindowSecond> seconds = new ArrayList<>();
+    return new WindowStatus(
+        listStatuses(state).stream().mapToLong(status -> status.windows().open()).sum(),
+        counts.values().stream().mapToLong(StateCommand.WindowCounts::complete).sum(),
+        counts.values().stream().mapToLong(StateCommand.WindowCounts::incomplete).sum(),
+        listRecentSeconds(state),
+        DefectSummary.summarizeDefects(state.getRoster(), listDefects(state), getClusterTime()));
+  }
+
+  /** An earlier leader's total stays until this one has the shares of as many windows. */
+  private List<CollectorStatus.WindowSecond> listRecentSeconds(ControllerState state) {
+    Map<Long, CollectorStatus.WindowSecond> seconds =
+        new TreeMap<>(state.getMembership().getRecentSeconds());
     recentSeconds.forEach(
         (epochSecond, shares) ->
-            seconds.add(
+            seconds.merge(
+                epochSecond,
                 new CollectorStatus.WindowSecond(
                     epochSecond,
                     shares.values().stream().mapToInt(CollectorStatus.WindowSecond::complete).sum(),
                     shares.values().stream()
                         .mapToInt(CollectorStatus.WindowSecond::incomplete)
-                        .sum())));
-    return new WindowStatus(
-        listStatuses(state).stream().mapToLong(status -> status.windows().open()).sum(),
-        counts.values().stream().mapToLong(StateCommand.WindowCounts::complete).sum(),
-        counts.values().stream().mapToLong(StateCommand.WindowCounts::incomplete).sum(),
-        seconds,
-        DefectSummary.summarizeDefects(state.getRoster(), listDefects(state), getClusterTime()));
+                        .sum()),
+                (saved, reported) ->
+                    reported.complete() + reported.incomplete()
+                            < saved.complete() + saved.incomplete()
+                        ? saved
+                        : reported));
+    return seconds.values().stream()
+        .skip(Math.max(0, seconds.size() - Membership.RECENT_SECOND_COUNT))
+        .toList();
+  }
+
+  List<CollectorStatus.WindowSecond> listUnsavedSeconds(ControllerState state) {
+    Map<Long, CollectorStatus.WindowSecond> saved = state.getMembership().getRecentSeconds();
+    return listRecentSeconds(state).stream()
+        .filter(second -> state.hasFormat(5) && !second.equals(saved.get(second.epochSecond())))
+        .toList();
   }
 
   /** Returns how far the latest decided second of the slowest collector lies in the past. */

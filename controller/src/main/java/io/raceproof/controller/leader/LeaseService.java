@@ -63,6 +63,11 @@ final class LeaseService implements ReplayQueue {
   /** Computed at most once per maintenance, because that reads the whole roster. */
   private @Nullable Map<String, Duration> downtimes;
 
+  /** The result of a lease, whose blobs must be read without the state's lock. */
+  private interface PendingJob {
+    @Nullable ReplayJob readJob() throws IOException;
+  }
+
   /** {@code report} is null unless {@code job} is a rerun. */
   private record LeasedJob(
       Job job,
@@ -137,31 +142,30 @@ final class LeaseService implements ReplayQueue {
   @Override
   public @Nullable ReplayJob leaseJob(String workerId, Set<String> warmServices)
       throws IOException {
-    Optional<ReplayJob> speculative =
-        access.callLocked(state -> leaseSpeculativeJob(state, workerId));
-    if (speculative.isPresent()) {
-      return speculative.get();
-    }
     int slotCount = nodes.countSlots();
-    Optional<LeasedJob> leased =
-        access.callLocked(
+    // On a busy CPU, each wait for the lock takes longer than the work under it.
+    return access
+        .<PendingJob>callLocked(
             state -> {
+              Optional<ReplayJob> speculative = leaseSpeculativeJob(state, workerId);
+              if (speculative.isPresent()) {
+                return speculative::get;
+              }
               Instant now = access.getTime();
-              matchSpeculations(state);
               Job job =
                   selector
                       .selectJob(
                           state, new JobSelector.Request(workerId, warmServices, slotCount, now))
                       .orElse(null);
               if (job == null) {
-                return Optional.empty();
+                return () -> null;
               }
               extendLease(state, job, workerId, getFingerprints(workerId), now);
               LeasedJob lease = describeLease(state, job, now);
               addSentProofs(job, lease.reportedProofs());
-              return Optional.of(lease);
-            });
-    return leased.isPresent() ? leased.get().readJob(access) : null;
+              return () -> lease.readJob(access);
+            })
+        .readJob();
   }
 
   private LeasedJob describeLease(ControllerState state, Job job, Instant now) {

@@ -191,6 +191,10 @@ final class OfferPolicy {
     JobTable jobs = state.getJobs();
     ClassHistory classHistory = history.getClassHistory(witness);
     long classJobCount = jobs.countClassJobs(history.getId(), classHistory.witnessClass());
+    if (classJobCount > 0 || classHistory.replayCount() > 0) {
+      // An earlier leader may have accepted it.
+      representatives.addWitness(state, witness, now);
+    }
     if (classJobCount > 0
         && witness.sampleGroups() != null
         && !capacity.canAdmitSample(Novelty.COMBINATION, reservations.getCount())) {

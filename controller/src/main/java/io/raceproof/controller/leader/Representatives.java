@@ -13,7 +13,7 @@ import java.util.Map;
 
 /**
  * The class that represents each of the {@link SampleGroups}: one that is replayed, queued or about
- * to be. A new leader starts without any, and so admits each group once more. Callers hold the
+ * to be. A new leader learns of earlier ones as their classes are offered again. Callers hold the
  * state's lock.
  */
 final class Representatives {
@@ -46,7 +46,10 @@ final class Representatives {
         : Novelty.CALLER;
   }
 
-  /** Makes the class of the accepted {@code witness} represent its groups that have no other. */
+  /**
+   * Makes the accepted, queued or replayed class of {@code witness} represent its groups that have
+   * no other.
+   */
   void addWitness(ControllerState state, Witness witness, Instant now) {
     SampleGroups groups = witness.sampleGroups();
     if (groups == null) {

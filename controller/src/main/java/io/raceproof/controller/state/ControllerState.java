@@ -95,12 +95,11 @@ public final class ControllerState implements ReplicatedState {
           term);
     }
 
-    /** The jobs are most of a large state, and immutable, so they come last and from a copy. */
+    /** The signatures and jobs are most of a large state, so they come last and from copies. */
     void writeJson(JsonGenerator json, Runnable resumeCommands) throws IOException {
       json.writeStartObject();
       json.writePOJOField("membership", membership);
       json.writePOJOField("roster", roster);
-      json.writePOJOField("signatures", signatures);
       json.writePOJOField("reports", reports);
       json.writePOJOField("deletions", deletions);
       json.writePOJOField("decisions", decisions);
@@ -108,7 +107,9 @@ public final class ControllerState implements ReplicatedState {
       json.writePOJOField("later_calls", laterCalls);
       json.writeNumberField("first_term", firstTerm);
       JobTable copiedJobs = jobs.copyTable();
+      SignatureTable copiedSignatures = signatures.copyTable();
       resumeCommands.run();
+      json.writePOJOField("signatures", copiedSignatures);
       json.writePOJOField("jobs", copiedJobs);
       json.writeEndObject();
     }
@@ -247,6 +248,7 @@ public final class ControllerState implements ReplicatedState {
       getRoster().applyUpdate(update);
     } else if (command instanceof StateCommand.SaveCoverage save) {
       getMembership().saveWindowCounts(save.windows());
+      getMembership().saveRecentSeconds(save.seconds());
       getRoster().saveProgress(save.emitters(), save.at(), upgraded, hasFormat(5));
       if (upgraded) {
         getJobs().saveShedClassCount(save.shedClassCount());

@@ -36,6 +36,12 @@ final class IncompleteClasses {
     return List.copyOf(marks);
   }
 
+  void copyTo(IncompleteClasses empty) {
+    empty.entries.addAll(entries);
+    empty.marks.addAll(marks);
+    empty.hasUnknownClass = hasUnknownClass;
+  }
+
   /** Whether the finding stays incomplete until the class of {@code witness} has a verdict. */
   boolean containsClass(Witness witness) {
     return hasUnknownClass || entries.stream().anyMatch(matchClass(witness));

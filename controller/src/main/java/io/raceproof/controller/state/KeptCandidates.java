@@ -19,6 +19,10 @@ final class KeptCandidates {
     return List.copyOf(candidates);
   }
 
+  void copyTo(KeptCandidates empty) {
+    empty.candidates.addAll(candidates);
+  }
+
   Optional<KeptCandidate> findFirst(FindingState state) {
     return candidates.stream().filter(kept -> kept.state() == state).findFirst();
   }

@@ -2,6 +2,7 @@ package io.raceproof.controller.state;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.raceproof.protocol.cluster.ClusterMap;
+import io.raceproof.protocol.cluster.CollectorStatus.WindowSecond;
 import io.raceproof.protocol.cluster.Member;
 import io.raceproof.protocol.cluster.Role;
 import java.time.Duration;
@@ -11,6 +12,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -21,6 +23,8 @@ import java.util.TreeSet;
 /** The known nodes, the partition map of the live collectors, and their saved window counts. */
 @Stored
 public final class Membership {
+  public static final int RECENT_SECOND_COUNT = 120;
+
   /** The key under which the counts of ended incarnations accumulate. */
   private static final long ENDED_INCARNATIONS = 0;
 
@@ -34,6 +38,10 @@ public final class Membership {
 
   @JsonInclude(JsonInclude.Include.NON_EMPTY)
   private final SortedSet<String> replacedIds = new TreeSet<>();
+
+  /** Collectors report only their last 30 seconds to a new leader. */
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  private final NavigableMap<Long, WindowSecond> recentSeconds = new TreeMap<>();
 
   private record Rejoins(long incarnation, int count, Instant lastAt) {}
 
@@ -85,6 +93,18 @@ public final class Membership {
   /** Returns the saved counts by incarnation. Their sum covers every collector that ever ran. */
   public Map<Long, StateCommand.WindowCounts> getWindowCounts() {
     return Collections.unmodifiableMap(windowCounts);
+  }
+
+  /** Returns the saved totals of all collectors, by epoch second. */
+  public Map<Long, WindowSecond> getRecentSeconds() {
+    return Collections.unmodifiableMap(recentSeconds);
+  }
+
+  void saveRecentSeconds(List<WindowSecond> seconds) {
+    seconds.forEach(second -> recentSeconds.put(second.epochSecond(), second));
+    while (recentSeconds.size() > RECENT_SECOND_COUNT) {
+      recentSeconds.pollFirstEntry();
+    }
   }
 
   void registerNode(Member member) {

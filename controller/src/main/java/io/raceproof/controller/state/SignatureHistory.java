@@ -73,6 +73,22 @@ public final class SignatureHistory {
     this.identity = identity;
   }
 
+  /** Returns an equal history that shares nothing mutable with this one. */
+  SignatureHistory copyHistory() {
+    SignatureHistory copy = new SignatureHistory(identity);
+    copy.classes.addAll(classes);
+    copy.occurrenceCount = occurrenceCount;
+    copy.refutedReason = refutedReason;
+    kept.copyTo(copy.kept);
+    copy.inconclusiveReason = inconclusiveReason;
+    copy.incomplete = incomplete;
+    incompleteClasses.copyTo(copy.incompleteClasses);
+    copy.untested = untested == null ? null : untested.copyMarks();
+    copy.reportId = reportId;
+    copy.undecidedKeys.addAll(undecidedKeys);
+    return copy;
+  }
+
   public String getId() {
     return identity.id();
   }

@@ -67,6 +67,21 @@ public final class SignatureTable {
     return "sig-" + HexFormat.of().toHexDigits(hash);
   }
 
+  /** Returns an equal table that shares nothing mutable with this one. */
+  SignatureTable copyTable() {
+    SignatureTable copy = new SignatureTable();
+    histories.forEach((id, history) -> copy.histories.put(id, history.copyHistory()));
+    copy.refutedLineages.putAll(refutedLineages);
+    earlyMarks.forEach((id, marks) -> copy.earlyMarks.put(id, marks.copyMarks()));
+    copy.earlyMarkCount = earlyMarkCount;
+    copy.totalClassCount = totalClassCount;
+    copy.keptBytes = keptBytes;
+    copy.evictedCount = evictedCount;
+    copy.evictedUndecidedCount = evictedUndecidedCount;
+    copy.undecidedEvictedAt = undecidedEvictedAt;
+    return copy;
+  }
+
   public Collection<SignatureHistory> listHistories() {
     return Collections.unmodifiableCollection(histories.values());
   }

@@ -1,8 +1,10 @@
 package io.raceproof.controller.state;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.raceproof.controller.blob.BlobId;
+import io.raceproof.protocol.cluster.CollectorStatus;
 import io.raceproof.protocol.cluster.Delivery;
 import io.raceproof.protocol.cluster.EmitterProgress;
 import io.raceproof.protocol.cluster.EmitterRegistration;
@@ -122,10 +124,28 @@ public sealed interface StateCommand {
   /**
    * Saves the counts that must outlive their collector, emitter or leader, and purges the emitters
    * that were retired {@link RosterEntry#RETENTION} before {@code at}.
+   *
+   * @param seconds the totals of recently decided seconds; empty before version 5
    */
   record SaveCoverage(
-      List<WindowCounts> windows, List<EmitterProgress> emitters, long shedClassCount, Instant at)
-      implements StateCommand {}
+      List<WindowCounts> windows,
+      List<EmitterProgress> emitters,
+      long shedClassCount,
+      Instant at,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<CollectorStatus.WindowSecond> seconds)
+      implements StateCommand {
+    public SaveCoverage {
+      seconds = Objects.requireNonNullElse(seconds, List.of());
+    }
+
+    public SaveCoverage(
+        List<WindowCounts> windows,
+        List<EmitterProgress> emitters,
+        long shedClassCount,
+        Instant at) {
+      this(windows, emitters, shedClassCount, at, List.of());
+    }
+  }
 
   record AddOccurrences(List<Occurrences> occurrences) implements StateCommand {}
 

@@ -11,6 +11,13 @@ final class UntestedMarks {
   /** Whether {@link #classes} was full. No verdict resets it. */
   private boolean hasUnlistedClass;
 
+  UntestedMarks copyMarks() {
+    UntestedMarks copy = new UntestedMarks();
+    copy.classes.addAll(classes);
+    copy.hasUnlistedClass = hasUnlistedClass;
+    return copy;
+  }
+
   boolean isEmpty() {
     return classes.isEmpty() && !hasUnlistedClass;
   }

@@ -43,6 +43,19 @@ class CallerSamplingTest {
         .isTrue();
   }
 
+  @Test
+  void newLeaderLearnsOfARepresentativeThatIsOfferedAgain() throws IOException {
+    Witness representative = createSample(CODE_GROUP_ID, CALLER_GROUP_ID);
+    leader.replayWitness(representative, Samples.REFUTED);
+    addHarmlessJobs(JOBS_PER_QUARTER);
+    leader.startTerm();
+
+    assertThat(leader.offerWitness(representative).accepted()).isFalse();
+
+    assertThat(leader.offerWitness(createSample(CODE_GROUP_ID, CALLER_GROUP_ID)).accepted())
+        .isFalse();
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"NONE", "REVERSED_WRITES"})
   void representedClassIsNeitherAssembledNorRetainedWhenItExpires(Anomaly anomaly)

@@ -233,6 +233,19 @@ class LeaderLoadTest {
   }
 
   @Test
+  void decidedSecondsOutlastTheirLeader() throws IOException {
+    for (int second = 0; second < 130; second++) {
+      sendHeartbeat(FIRST, null, List.of(), createStatus(leader.now.getEpochSecond()));
+      leader.advanceSeconds(1);
+    }
+    List<CollectorStatus.WindowSecond> expected = leader.getStatus().windows().recentSeconds();
+
+    leader.startTerm();
+
+    assertThat(leader.getStatus().windows().recentSeconds()).hasSize(120).isEqualTo(expected);
+  }
+
+  @Test
   void repeatedHeartbeatDoesNotSetTheClusterTimeBack() throws IOException {
     CollectorStatus base = createStatus(leader.now.getEpochSecond());
     CollectorStatus status =

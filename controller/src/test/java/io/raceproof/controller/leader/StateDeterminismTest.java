@@ -1,5 +1,6 @@
 package io.raceproof.controller.leader;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,16 +10,19 @@ import io.raceproof.controller.state.ControllerState;
 import io.raceproof.protocol.cluster.ReplayJob;
 import io.raceproof.protocol.finding.Evidence;
 import io.raceproof.protocol.finding.Verdict;
+import io.raceproof.protocol.json.Json;
 import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.MissingEvidence;
 import io.raceproof.protocol.witness.Witness;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.lang.reflect.Modifier;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Random histories give the same state on every replica, wherever a snapshot cuts the log. */
@@ -47,6 +51,43 @@ class StateDeterminismTest {
     for (BlobId id : replica.listBlobIds()) {
       assertThat(leader.blobs.readBlob(id)).hasSize(id.byteCount());
     }
+  }
+
+  @Test
+  void snapshotResumesCommandsBeforeItWritesTheSignaturesAndOmitsNoField() throws IOException {
+    Random random = new Random(2);
+    TestLeader leader = new TestLeader();
+    for (int step = 0; step < 600; step++) {
+      runRandomStep(leader, random);
+    }
+    for (int signature = 10_000; signature < 12_000; signature++) {
+      leader.submitWitness(Samples.createAnomaly(signature));
+    }
+    byte[] signatures = Json.encodeValue(leader.state.getSignatures());
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+
+    leader.state.writeSnapshot(
+        output, () -> assertThat(output.size()).isLessThan(signatures.length));
+
+    assertThat(output.toString(UTF_8).contains(new String(signatures, UTF_8))).isTrue();
+  }
+
+  /**
+   * No state of a test sets every field, and a snapshot would silently lose one that no copy has.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "SignatureTable, 9",
+    "SignatureHistory, 11",
+    "KeptCandidates, 1",
+    "IncompleteClasses, 3",
+    "UntestedMarks, 2"
+  })
+  void copiedClassHasOnlyTheFieldsThatItsCopyMethodKnows(String className, int expectedCount)
+      throws ClassNotFoundException {
+    assertThat(Class.forName("io.raceproof.controller.state." + className).getDeclaredFields())
+        .filteredOn(field -> !Modifier.isStatic(field.getModifiers()))
+        .hasSize(expectedCount);
   }
 
   @Test
