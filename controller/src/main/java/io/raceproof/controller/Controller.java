@@ -209,6 +209,7 @@ public final class Controller implements Closeable {
 
   private void runMaintenance() throws IOException {
     LeaderServices current = requireServices();
+    raft.setCongested(current.isCongested());
     current.runMaintenance();
     if (current.hasWrongClock()) {
       // Their clock must not jump, so they start again as in a new term.

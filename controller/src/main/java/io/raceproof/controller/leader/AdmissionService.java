@@ -291,6 +291,11 @@ final class AdmissionService implements CandidateSink {
   }
 
   /** The caller holds the state's lock. */
+  boolean isCongested() {
+    return reservations.getScale().isCongested(access.getTime());
+  }
+
+  /** The caller holds the state's lock. */
   int countReservations() {
     return reservations.getCount();
   }

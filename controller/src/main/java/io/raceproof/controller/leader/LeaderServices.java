@@ -140,6 +140,11 @@ public final class LeaderServices {
     }
   }
 
+  /** Whether slow candidates have recently reduced the accepted offers. */
+  public boolean isCongested() throws IOException {
+    return access.callLocked(state -> admission.isCongested());
+  }
+
   /** Returns the time that the collectors agree on, or the clock's until one has reported it. */
   public Instant getClusterTime() throws IOException {
     return access.callLocked(state -> coverage.getClusterTime());

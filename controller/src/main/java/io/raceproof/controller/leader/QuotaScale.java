@@ -46,6 +46,10 @@ final class QuotaScale {
     return factor;
   }
 
+  boolean isCongested(Instant now) {
+    return now.isBefore(decreasedAt.plus(CONGESTION_LIFETIME));
+  }
+
   void setMaxFactor(int newMaxFactor) {
     maxFactor = newMaxFactor;
     factor = Math.min(factor, maxFactor);
@@ -69,8 +73,7 @@ final class QuotaScale {
     }
     slowSince = null;
     if (factor < 1 || now.isBefore(exhaustedAt.plus(EXHAUSTION_LIFETIME))) {
-      boolean recentlyCongested = now.isBefore(decreasedAt.plus(CONGESTION_LIFETIME));
-      factor = Math.min(maxFactor, factor + (recentlyCongested ? SLOW_INCREMENT : FAST_INCREMENT));
+      factor = Math.min(maxFactor, factor + (isCongested(now) ? SLOW_INCREMENT : FAST_INCREMENT));
     }
   }
 }

@@ -91,6 +91,14 @@ final class LeaderMonitor {
         : Optional.empty();
   }
 
+  /** Returns the peer with the shortest round trip, among those that answer. */
+  synchronized Optional<String> findNearestPeer() {
+    return getDelays().millisByPeer().entrySet().stream()
+        .filter(entry -> entry.getValue() < PROBE_TIMEOUT.toMillis())
+        .min(Map.Entry.comparingByValue())
+        .map(Map.Entry::getKey);
+  }
+
   synchronized String describeDelays() {
     return delaysByFollower.toString();
   }

@@ -54,7 +54,9 @@ public final class RaftNode implements Consensus, Closeable {
   private final PeriodicTask scrubTask;
   private final ExecutorService probeThreads =
       Executors.newCachedThreadPool(task -> DaemonThreads.createThread("raft-probe", task));
+  private final CpuShare cpuShare = new CpuShare();
   private volatile Replica replica;
+  private volatile boolean congested;
   private long openedAtNanos = System.nanoTime();
 
   /** When {@link #isRestoreOfAll} first held for the current log. */
@@ -403,24 +405,37 @@ public final class RaftNode implements Consensus, Closeable {
         .filter(voter -> !voter.id().equals(getNodeId()))
         .forEach(voter -> probeThreads.execute(() -> monitor.probePeer(voter, transport)));
     Optional<String> successorId = monitor.findSuccessor(getNodeId(), voters.size());
-    if (successorId.isPresent()
-        && isLeader()
-        && (transfers.tryTransfer()
-            || transfers.tryTransferIfStarved(() -> isStarved(voters, successorId.get())))) {
+    if (successorId.isPresent() && isLeader() && transfers.tryTransfer()) {
       LOG.warn(
           "Transferring the leadership to {}: the followers' round trips to {} are outliers: {}",
           successorId.get(),
           getNodeId(),
           monitor.describeDelays());
       replica.transferLeadership(successorId.get());
+    } else if (isLeader()) {
+      transferIfStarved(
+          successorId.or(() -> congested ? monitor.findNearestPeer() : Optional.empty()), voters);
     }
   }
 
-  /** Whether this node's own load saturates it only because it gets far less CPU than another. */
-  private boolean isStarved(List<Voter> voters, String successorId) {
-    return voters.stream()
-        .filter(voter -> voter.id().equals(successorId))
-        .anyMatch(voter -> CpuShare.isStarvedComparedTo(voter.address(), transport));
+  private void transferIfStarved(Optional<String> successorId, List<Voter> voters)
+      throws IOException {
+    Voter successor =
+        voters.stream()
+            .filter(voter -> successorId.equals(Optional.of(voter.id())))
+            .findFirst()
+            .orElse(null);
+    if (successor != null
+        && transfers.tryTransferIfStarved(
+            () -> cpuShare.isStarvedComparedTo(successor.address(), transport))) {
+      LOG.warn("Transferring the leadership to {}: it gets twice as much CPU", successor.id());
+      replica.transferLeadership(successor.id());
+    }
+  }
+
+  /** Tells whether the leader refuses work for its slowness. Its round trips then stay short. */
+  public void setCongested(boolean newCongested) {
+    congested = newCongested;
   }
 
   private void reopenReplica() throws IOException {

@@ -47,12 +47,12 @@ final class TransferPolicy {
   }
 
   /**
-   * Call it after {@link #tryTransfer} has failed. {@code starved} tells whether the successor
-   * would get far more CPU, which also cures a leader's own load.
+   * Call it while this leader is slow, after any {@link #tryTransfer}. {@code starved} tells
+   * whether the successor would get far more CPU, which also cures a leader's own load.
    */
   boolean tryTransferIfStarved(BooleanSupplier starved) {
     long nowNanos = nanoClock.getAsLong();
-    if (unsaturatedCount > 0
+    if ((unsaturatedCount > 0 && nowNanos - measuredNanos <= MEASUREMENT_LIFETIME_NANOS)
         || nowNanos - nextTransferNanos < 0
         || nowNanos - comparedNanos < COMPARISON_INTERVAL_NANOS) {
       return false;

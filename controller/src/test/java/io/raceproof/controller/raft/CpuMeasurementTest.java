@@ -43,17 +43,17 @@ class CpuMeasurementTest {
     }
   }
 
-  /** No process gets a million cores, and each gets more than none. */
-  @ParameterizedTest
-  @CsvSource({"0, false", "1e6, true"})
-  void leaderIsStarvedOnlyIfTheFollowerHasMoreCores(double followerCores, boolean expected) {
-    PeerTransport follower =
-        (address, method, request, timeout) -> {
-          assertThat(CpuShare.measureAvailableCores()).isPositive().isLessThanOrEqualTo(1);
-          return Json.encodeValue(followerCores);
-        };
+  @Test
+  void busyThreadGetsUpToOneCore() {
+    assertThat(CpuShare.measureAvailableCores()).isPositive().isLessThanOrEqualTo(1);
+  }
 
-    assertThat(CpuShare.isStarvedComparedTo("follower", follower)).isEqualTo(expected);
+  @ParameterizedTest
+  @CsvSource({"0.3, 1, true", "0.2, 0.5, true", "0.3, 0.5, false", "0.5, 1, false"})
+  void onlyTwiceTheCoresAreAGain(double ownCores, double followerCores, boolean expected) {
+    PeerTransport follower = (address, method, request, timeout) -> Json.encodeValue(followerCores);
+
+    assertThat(CpuShare.hasGain(ownCores, "follower", follower)).isEqualTo(expected);
   }
 
   @Test
@@ -63,6 +63,6 @@ class CpuMeasurementTest {
           throw new IOException("unknown Raft method");
         };
 
-    assertThat(CpuShare.isStarvedComparedTo("follower", earlierRelease)).isFalse();
+    assertThat(CpuShare.hasGain(0.1, "follower", earlierRelease)).isFalse();
   }
 }

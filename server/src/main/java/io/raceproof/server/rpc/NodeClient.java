@@ -71,8 +71,11 @@ public final class NodeClient implements PeerTransport {
   private final String token;
   private final Map<Route, ConnectionGate> gates = new ConcurrentHashMap<>();
 
-  /** Heartbeats and Raft's requests are {@code urgent}, and wait for no other's connection. */
-  private record Route(String baseUrl, boolean urgent) {}
+  /**
+   * Each kind of urgent request, such as a heartbeat or one of Raft's, waits for no other kind's
+   * connection. All others have an empty {@code urgentPath}.
+   */
+  private record Route(String baseUrl, String urgentPath) {}
 
   /** {@code body} is empty for a request without one. */
   public record Request(String method, String path, Bytes body, Duration timeout) {
@@ -125,7 +128,8 @@ public final class NodeClient implements PeerTransport {
             baseUrl,
             prepareConnection(baseUrl, request),
             gates.computeIfAbsent(
-                new Route(baseUrl, urgent), unused -> new ConnectionGate(SETUP_TIMEOUT)));
+                new Route(baseUrl, urgent ? request.path() : ""),
+                unused -> new ConnectionGate(SETUP_TIMEOUT)));
     THREADS.execute(() -> exchange.sendRequest(request));
     return exchange;
   }
