@@ -52,6 +52,7 @@ public final class Controller implements Closeable {
   private final ReplicatedBlobStore blobs;
   private final Supplier<Configuration> configuration;
   private final PeriodicTask maintenance;
+  private final PeriodicTask reviews;
   private final PeriodicTask blobMaintenance;
   private final PeriodicTask formatUpgrade;
   private final ForeignLogMerger merger;
@@ -115,6 +116,15 @@ public final class Controller implements Closeable {
             () -> {
               if (isLeader()) {
                 runMaintenance();
+              }
+            });
+    reviews =
+        PeriodicTask.start(
+            "controller-reviews",
+            MAINTENANCE_INTERVAL,
+            () -> {
+              if (isLeader()) {
+                requireServices().runReviews();
               }
             });
   }
@@ -253,6 +263,7 @@ public final class Controller implements Closeable {
     mergeTask.close();
     formatUpgrade.close();
     maintenance.close();
+    reviews.close();
     blobMaintenance.close();
     blobs.close();
     raft.close();

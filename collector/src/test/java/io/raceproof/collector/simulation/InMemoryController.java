@@ -127,6 +127,7 @@ public final class InMemoryController
   public synchronized HeartbeatReply sendHeartbeat(CollectorHeartbeat heartbeat)
       throws IOException {
     leader.runMaintenance();
+    leader.runReviews();
     for (EmitterRegistration emitter : heartbeat.registrations()) {
       registeredMicros.putIfAbsent(emitter, clockMicros.getAsLong());
     }

@@ -115,11 +115,27 @@ public final class LeaderServices {
             () -> new IllegalArgumentException("the controller does not implement " + type));
   }
 
-  /** Performs the time-driven work. One thread calls this several times per second. */
+  /**
+   * Expires collectors and leases, and saves the counts. One thread calls this several times per
+   * second.
+   */
   public void runMaintenance() throws IOException {
     nodes.recordMaintenance();
     collectors.expireCollectors();
     leases.runMaintenance();
+    Instant now = access.getTime();
+    if (!now.isBefore(nextSaveAt)) {
+      nextSaveAt = now.plus(SAVE_INTERVAL);
+      saveCounts();
+      nodes.removeExpiredNodes();
+    }
+  }
+
+  /**
+   * Revisits the deferred classes and the findings. That can take seconds on a new leader, so
+   * another thread than that of {@link #runMaintenance} calls it, as often.
+   */
+  public void runReviews() throws IOException {
     Instant now = access.getTime();
     if (!now.isBefore(nextReviewAt)) {
       nextReviewAt = now.plus(REVIEW_INTERVAL);
@@ -132,11 +148,6 @@ public final class LeaderServices {
       rechecks.updateRechecks();
       reviewer.markLateEvidence();
       revocations.markFindings();
-    }
-    if (!now.isBefore(nextSaveAt)) {
-      nextSaveAt = now.plus(SAVE_INTERVAL);
-      saveCounts();
-      nodes.removeExpiredNodes();
     }
   }
 

@@ -166,6 +166,27 @@ class LeaderLoadTest {
   }
 
   @Test
+  void countsAreSavedWhileAReviewWaits() throws Exception {
+    offerWitnesses(createWitnesses(100, Anomaly.NONE));
+    sendHeartbeat(FIRST, null, List.of(), createStatus(leader.now.getEpochSecond()));
+    leader.now = leader.now.plusSeconds(5);
+    Semaphore commit = blockNextCommit();
+    Future<Boolean> review =
+        startBlocked(
+            () -> {
+              leader.getServices().runReviews();
+              return true;
+            });
+    await().until(commit::hasQueuedThreads);
+
+    leader.getServices().runMaintenance();
+
+    assertThat(leader.state.getMembership().getWindowCounts()).isNotEmpty();
+    commit.release();
+    review.get();
+  }
+
+  @Test
   void repeatedFirstHeartbeatAddsItsCollectorOnce() throws Exception {
     int commandCount = leader.log.size();
     Semaphore commit = blockNextCommit();

@@ -99,6 +99,10 @@ final class TestLeader implements Consensus {
     return services.getService(type);
   }
 
+  LeaderServices getServices() {
+    return services;
+  }
+
   boolean hasWrongClock() throws IOException {
     return services.hasWrongClock();
   }
@@ -112,6 +116,7 @@ final class TestLeader implements Consensus {
         // A node logs this, and maintenance then removes the job.
       }
       services.runMaintenance();
+      services.runReviews();
     }
   }
 
