@@ -158,8 +158,14 @@ final class JobSelector {
     recent.recordVerdict(state, job, verdict, duration, now);
   }
 
+  /** A minimization delays no report, so other jobs need not leave it their cores. */
+  void recordPreview(long jobId) {
+    shares.recordProofEnd(jobId);
+  }
+
   void recordYield(ControllerState state, Job job, Instant now) {
     leases.markYielded(job.id());
+    shares.recordProofEnd(job.id());
     index.updateSites(state, job, now);
   }
 

@@ -306,6 +306,7 @@ final class LeaseService implements ReplayQueue {
     if (jobId == null || !access.callLocked(state -> state.hasFormat(4))) {
       return;
     }
+    access.runLocked(state -> selector.recordPreview(jobId));
     Map<String, Long> fingerprints =
         access.callLocked(state -> new TreeMap<>(getJobFingerprints(workerId, jobId)));
     fingerprints.keySet().retainAll(proof.listServices());

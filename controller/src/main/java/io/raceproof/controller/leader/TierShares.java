@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -46,8 +47,11 @@ final class TierShares {
 
   private final Map<JobTier, Long> deficitMillis = new EnumMap<>(JobTier.class);
   private final Map<Long, Charge> chargesByJobId = new HashMap<>();
+
+  /** The leases of new anomalies that have neither their proof nor yielded. */
+  private final Set<Long> provingJobIds = new HashSet<>();
+
   private int backgroundLeaseCount;
-  private int newAnomalyLeaseCount;
   private int rotationIndex;
 
   static boolean isShared(JobTier tier) {
@@ -58,7 +62,13 @@ final class TierShares {
     releaseJob(jobId, now);
     chargesByJobId.put(jobId, new Charge(tier, now.plusMillis(QUANTUM_MILLIS)));
     backgroundLeaseCount += tier.isBackground() ? 1 : 0;
-    newAnomalyLeaseCount += tier == JobTier.NEW_ANOMALY ? 1 : 0;
+    if (tier == JobTier.NEW_ANOMALY) {
+      provingJobIds.add(jobId);
+    }
+  }
+
+  void recordProofEnd(long jobId) {
+    provingJobIds.remove(jobId);
   }
 
   void releaseJob(long jobId, Instant now) {
@@ -66,7 +76,7 @@ final class TierShares {
     if (charge != null) {
       chargeLease(charge, now);
       backgroundLeaseCount -= charge.tier.isBackground() ? 1 : 0;
-      newAnomalyLeaseCount -= charge.tier == JobTier.NEW_ANOMALY ? 1 : 0;
+      recordProofEnd(jobId);
     }
   }
 
@@ -75,7 +85,7 @@ final class TierShares {
   }
 
   int countNewAnomalyLeases() {
-    return newAnomalyLeaseCount;
+    return provingJobIds.size();
   }
 
   int countBackgroundLeases() {

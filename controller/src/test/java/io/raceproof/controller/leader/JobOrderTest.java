@@ -80,6 +80,30 @@ class JobOrderTest {
     assertThat(Stream.of(leader.leaseJob(), leader.leaseJob())).doesNotContainNull();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anomalyThatMinimizesOrHasYieldedKeepsNoFurtherSlotFree(boolean yields) throws IOException {
+    leader.reportWorker(TestLeader.WORKER, 1);
+    leader.reportWorker("second", 1);
+    submitJob(createAnomaly(100), Samples.SERVICE, ConflictHints.NONE);
+    ReplayJob bug = leader.leaseJob();
+    for (int signature = 1; signature <= 10; signature++) {
+      submitJob(createAnomaly(signature), Samples.SERVICE, LIKELY_HARMLESS);
+    }
+    leader.leaseJob();
+    assertThat(leader.leaseJob()).isNull();
+
+    ReplayQueue queue = leader.getService(ReplayQueue.class);
+    if (yields) {
+      queue.yieldJob(TestLeader.WORKER, bug.jobId());
+    } else {
+      queue.previewProof(
+          TestLeader.WORKER, bug.jobId(), ReportPreviewTest.PROOF.proof(), bug.decodeCandidate());
+    }
+
+    assertThat(Stream.of(leader.leaseJob(), leader.leaseJob())).doesNotContainNull();
+  }
+
   @Test
   void likelyHarmlessJobsLeaveAQuarterOfTheSlotsFree() throws IOException {
     leader.reportWorker(TestLeader.WORKER, 1);
