@@ -10,6 +10,7 @@ import io.raceproof.payload.Documents;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.RedactionKeyIds;
 import io.raceproof.protocol.http.RecordedResponse;
 import io.raceproof.stores.redis.model.RedisRequest;
 import java.io.IOException;
@@ -119,6 +120,14 @@ class UnnamedTokenIT {
 
     assertThat(first.operation().seedHints().toUtf8()).doesNotContain(GrantApp.TOKEN);
     assertThat(first.operation().request().toUtf8()).contains("revoked");
+  }
+
+  @Test
+  void entryNamesTheKeyOfItsTokens() throws Exception {
+    HttpApp.Exchange exchange = app.post("/grant/upload", "{\"password\":\"correct-horse\"}");
+
+    assertThat(RedactionKeyIds.getId(app.waitForEvent(exchange, EventKind.ENTRY, "/grant/upload")))
+        .isNotEqualTo(RedactionKeyIds.NONE);
   }
 
   private static List<Event> waitForCommands(HttpApp.Exchange exchange) {

@@ -7,6 +7,7 @@ import io.raceproof.payload.protobuf.SchemaResolver;
 import io.raceproof.payload.protobuf.WireField;
 import io.raceproof.payload.token.Tokenizer;
 import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.RedactionKeyIds;
 import io.raceproof.protocol.http.EncodedHeaders;
 import io.raceproof.protocol.io.StreamFiles;
 import io.raceproof.stores.redis.model.SpringSessions;
@@ -96,6 +97,11 @@ public final class Redactor {
   /** Returns an object that is the same for redactors whose names mean the same. */
   public Object getNameRules() {
     return names;
+  }
+
+  /** See {@link Tokenizer#getUsedKeyId}. */
+  public int getUsedKeyId() {
+    return tokenizer == null ? RedactionKeyIds.NONE : tokenizer.getUsedKeyId();
   }
 
   public EntryCredentials getCredentials() {

@@ -7,6 +7,7 @@ import io.raceproof.protocol.clock.StepPath;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.RedactionKeyIds;
 import io.raceproof.protocol.event.Site;
 import io.raceproof.protocol.event.TaskState;
 import io.raceproof.redaction.EntryCredentials;
@@ -234,6 +235,10 @@ final class EntryScope implements EventHold {
 
   @Override
   public Event reviseEvent(Event event) {
+    return RedactionKeyIds.addId(scrubLateCredentials(event), getRedactor().getUsedKeyId());
+  }
+
+  private Event scrubLateCredentials(Event event) {
     EntryCredentials credentials = getRedactor().getCredentials();
     if (!credentials.hasLateCredentials()) {
       return event;

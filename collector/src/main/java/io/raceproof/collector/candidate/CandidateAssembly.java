@@ -11,6 +11,7 @@ import io.raceproof.collector.lookup.LookupResult;
 import io.raceproof.collector.peer.LookupKey;
 import io.raceproof.protocol.cluster.WindowDefect;
 import io.raceproof.protocol.cluster.WitnessOffer;
+import io.raceproof.protocol.event.RedactionKeyIds;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.event.WorkMarker;
 import io.raceproof.protocol.json.CompressedJson;
@@ -309,6 +310,7 @@ final class CandidateAssembly {
               && (isRecent(offer.witness().endMicros(), view)
                   || TraceStart.computeMicros(trace) < view.coverage().fromMicros());
     }
+    TraceCompleteness.findMixedRedactionKeys(traces).ifPresent(missing::add);
     Supplier<Candidate> factory = () -> createCandidate(traces, missing, omissions);
     boolean pending = (awaitsOtherEvents || awaitsDelivery) && missing.isEmpty();
     speculativeFactory = pending && !awaitsOtherEvents ? factory : null;
@@ -327,6 +329,7 @@ final class CandidateAssembly {
       List<Trace> markedTraces, Set<MissingEvidence> missing, List<String> omissions) {
     List<Trace> traces = new ArrayList<>(markedTraces);
     traces.replaceAll(WorkMarker::removeMarkers);
+    traces.replaceAll(RedactionKeyIds::removeIds);
     traces.removeIf(trace -> trace.events().isEmpty());
     return RelayedRequests.orderCandidate(
         new Candidate(

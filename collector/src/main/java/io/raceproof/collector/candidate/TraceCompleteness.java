@@ -9,14 +9,18 @@ import io.raceproof.protocol.event.EntryPoints;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.KeyPattern;
+import io.raceproof.protocol.event.Origin;
+import io.raceproof.protocol.event.RedactionKeyIds;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.witness.MissingEvidence;
 import io.raceproof.protocol.witness.Signature;
 import io.raceproof.protocol.witness.Witness;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -125,6 +129,30 @@ public final class TraceCompleteness {
       }
     }
     return null;
+  }
+
+  /** Finds two processes of {@code traces} whose tokens cannot be compared. */
+  static Optional<MissingEvidence> findMixedRedactionKeys(List<Trace> traces) {
+    Map<Integer, Origin> originsByKeyId = new LinkedHashMap<>();
+    for (Trace trace : traces) {
+      trace
+          .events()
+          .forEach(
+              event -> originsByKeyId.putIfAbsent(RedactionKeyIds.getId(event), event.origin()));
+    }
+    originsByKeyId.remove(RedactionKeyIds.NONE);
+    return originsByKeyId.size() < 2
+        ? Optional.empty()
+        : Optional.of(
+            new MissingEvidence(
+                MissingEvidence.Cause.PARTIAL_TRACE,
+                0,
+                -1,
+                -1,
+                originsByKeyId.values().stream()
+                        .map(MissingEvidence::formatSubject)
+                        .collect(Collectors.joining("and "))
+                    + "have different redaction keys, so their values cannot be compared"));
   }
 
   /** Returns the ids of the accessed patterns, and of the services that accessed them. */

@@ -4,7 +4,9 @@ import io.raceproof.protocol.batch.AccessSite;
 import io.raceproof.protocol.batch.Batch;
 import io.raceproof.protocol.cluster.StoreUsage;
 import io.raceproof.protocol.codec.FormatException;
+import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.KeyPattern;
+import io.raceproof.protocol.event.RedactionKeyIds;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -49,7 +51,14 @@ final class StoreUsageSampler {
     }
     decodedBatchCount++;
     try {
-      batch.decodeEvents().stream()
+      List<Event> events = batch.decodeEvents();
+      int redactionKeyId =
+          events.stream()
+              .mapToInt(RedactionKeyIds::getId)
+              .filter(id -> id != RedactionKeyIds.NONE)
+              .findFirst()
+              .orElse(RedactionKeyIds.NONE);
+      events.stream()
           .flatMap(event -> event.accesses().stream())
           .limit(MAX_ACCESSES_PER_BATCH)
           .collect(
@@ -58,7 +67,9 @@ final class StoreUsageSampler {
                   Collectors.mapping(
                       access -> KeyPattern.hashPattern(access.resource().key()),
                       Collectors.toSet())))
-          .forEach((store, patternIds) -> usages.add(new StoreUsage(emitterId, store, patternIds)));
+          .forEach(
+              (store, patternIds) ->
+                  usages.add(new StoreUsage(emitterId, store, patternIds, redactionKeyId)));
     } catch (FormatException e) {
       LOGGER.warn("The payload of {} is malformed: {}", batch.header().id(), e.getMessage());
     }

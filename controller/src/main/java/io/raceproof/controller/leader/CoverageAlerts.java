@@ -8,6 +8,7 @@ import io.raceproof.protocol.status.ServiceCoverage.Cause;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** Alerts for an invalid configuration, failing disks, and each cause of unwatched services. */
 final class CoverageAlerts {
@@ -73,6 +74,17 @@ final class CoverageAlerts {
       alerts.add(
           "Some instances name different MariaDB servers for one table (%s), so races between them are missed; deploy the current agent to all of them. Separate servers end this alert with log_bin and their own server_id."
               .formatted(joinNames(splitServices)));
+    }
+    List<List<String>> keyGroups = identities.groupServicesByRedactionKey(emitters);
+    if (keyGroups.size() > 1) {
+      alerts.add(
+          "Instances use %d redaction keys (%s), so races between them are missed or incomplete; restart them with one redaction.key."
+              .formatted(
+                  keyGroups.size(),
+                  keyGroups.stream()
+                      .limit(MAX_NAME_COUNT)
+                      .map(CoverageAlerts::joinNames)
+                      .collect(Collectors.joining("; "))));
     }
     return alerts;
   }

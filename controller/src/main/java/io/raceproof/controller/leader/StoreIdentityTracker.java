@@ -1,24 +1,28 @@
 package io.raceproof.controller.leader;
 
 import io.raceproof.protocol.cluster.StoreUsage;
+import io.raceproof.protocol.event.RedactionKeyIds;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.status.EmitterStatus;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
  * Finds key patterns whose store some emitters identify by its address, and others by what its
- * server reports, or by two ids of one process. Their accesses never conflict. The caller holds the
- * state's lock.
+ * server reports, or by two ids of one process. Their accesses never conflict, nor do those to a
+ * redacted key under two redaction keys. The caller holds the state's lock.
  */
 final class StoreIdentityTracker {
   private static final Pattern ADDRESS = Pattern.compile("://[^/]*:\\d+(?:/|$)");
@@ -35,7 +39,11 @@ final class StoreIdentityTracker {
 
   /** {@code processId} is 0 unless the store matches {@link #PROCESS_ID}. */
   private record Sample(
-      long emitterId, KeyScope scope, boolean identifiedByAddress, long processId) {}
+      long emitterId,
+      KeyScope scope,
+      boolean identifiedByAddress,
+      long processId,
+      int redactionKeyId) {}
 
   /** Oldest first. */
   private final Map<Sample, Instant> sampleTimes = new LinkedHashMap<>();
@@ -52,7 +60,8 @@ final class StoreIdentityTracker {
                 usage.emitterId(),
                 new KeyScope(storeKindHash, patternId),
                 identifiedByAddress,
-                processId);
+                processId,
+                usage.redactionKeyId());
         sampleTimes.remove(sample);
         sampleTimes.put(sample, now);
       }
@@ -110,6 +119,24 @@ final class StoreIdentityTracker {
         .distinct()
         .sorted()
         .toList();
+  }
+
+  /** Returns the sorted services of each redaction key that a running emitter uses. */
+  List<List<String>> groupServicesByRedactionKey(List<EmitterStatus> emitters) {
+    Map<Long, Integer> keyIdsByEmitter = new HashMap<>();
+    sampleTimes.keySet().stream()
+        .filter(sample -> sample.redactionKeyId() != RedactionKeyIds.NONE)
+        .forEach(sample -> keyIdsByEmitter.put(sample.emitterId(), sample.redactionKeyId()));
+    Map<String, String> servicesByEmitter = mapRunningServices(emitters);
+    Map<Integer, Set<String>> servicesByKeyId = new TreeMap<>();
+    keyIdsByEmitter.forEach(
+        (emitterId, keyId) -> {
+          String service = servicesByEmitter.get(EmitterStatus.formatId(emitterId));
+          if (service != null) {
+            servicesByKeyId.computeIfAbsent(keyId, unused -> new TreeSet<>()).add(service);
+          }
+        });
+    return servicesByKeyId.values().stream().map(List::copyOf).toList();
   }
 
   private static Map<String, String> mapRunningServices(List<EmitterStatus> emitters) {

@@ -40,6 +40,21 @@ class StoreIdentityTrackerTest {
     assertThat(tracker.listSplitServices(EMITTERS)).isEmpty();
   }
 
+  @Test
+  void runningEmittersWithTwoRedactionKeysRaiseAnAlert() {
+    String store = "redis://8371b4fb1155b71f/0";
+    tracker.addUsages(List.of(new StoreUsage(1, store, Set.of(7L), 11)), Instant.EPOCH);
+    addUsage(2, store);
+    assertThat(CoverageAlerts.listIdentityAlerts(tracker, EMITTERS)).isEmpty();
+
+    tracker.addUsages(List.of(new StoreUsage(2, store, Set.of(8L), 13)), Instant.EPOCH);
+    assertThat(CoverageAlerts.listIdentityAlerts(tracker, EMITTERS))
+        .singleElement()
+        .asString()
+        .contains("2 redaction keys (cart; wallet)");
+    assertThat(CoverageAlerts.listIdentityAlerts(tracker, EMITTERS.subList(0, 1))).isEmpty();
+  }
+
   private void addUsage(long emitterId, String store) {
     tracker.addUsages(List.of(new StoreUsage(emitterId, store, Set.of(7L))), Instant.EPOCH);
   }

@@ -3,6 +3,8 @@ package io.raceproof.payload.token;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.raceproof.payload.format.Ascii;
+import io.raceproof.protocol.codec.Hashing;
+import io.raceproof.protocol.event.RedactionKeyIds;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -30,6 +32,10 @@ public final class Tokenizer {
 
   private final @Nullable Consumer<byte[]> listener;
 
+  private final int keyId;
+
+  private volatile boolean hasCreatedToken;
+
   public Tokenizer(byte[] key) {
     this(key, null);
   }
@@ -38,6 +44,14 @@ public final class Tokenizer {
   public Tokenizer(byte[] key, @Nullable Consumer<byte[]> listener) {
     permutation = new TextPermutation(key);
     this.listener = listener;
+    byte[] sample = "redactionkeyidentity".getBytes(ISO_8859_1);
+    permutation.permuteRange(sample, 0, sample.length);
+    keyId = (int) Hashing.hashText(new String(sample, ISO_8859_1)) | 1;
+  }
+
+  /** Returns a hash of a constant's token, or {@link RedactionKeyIds#NONE} before any token. */
+  public int getUsedKeyId() {
+    return hasCreatedToken ? keyId : RedactionKeyIds.NONE;
   }
 
   /** Whether a listener must see every original, so that no token may come from a cache. */
@@ -54,6 +68,9 @@ public final class Tokenizer {
 
   public byte[] createToken(byte[] text, int start, int end) {
     reportSecret(text, start, end);
+    if (!hasCreatedToken) {
+      hasCreatedToken = true;
+    }
     byte[] token = Arrays.copyOfRange(text, start, end);
     int length = token.length;
     int atIndex = Ascii.findText(token, 0, length, "@");

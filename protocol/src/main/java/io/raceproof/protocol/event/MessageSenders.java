@@ -51,12 +51,12 @@ public final class MessageSenders {
 
   public static Optional<EventId> findSender(Event delivery) {
     Operation operation = delivery.operation();
+    byte[] hints = RedactionKeyIds.removeId(operation.seedHints()).unwrap();
     if (delivery.kind() != EventKind.ENTRY
         || !(operation.protocol().isBroker() || operation.protocol() == Protocol.HTTP)
-        || operation.seedHints().length() < FOOTER_BYTES) {
+        || hints.length < FOOTER_BYTES) {
       return Optional.empty();
     }
-    byte[] hints = operation.seedHints().unwrap();
     ByteBuffer footer = ByteBuffer.wrap(hints, hints.length - FOOTER_BYTES, FOOTER_BYTES);
     int offset = footer.getInt();
     if (footer.getInt() != MARKER || offset < 0 || offset > hints.length) {

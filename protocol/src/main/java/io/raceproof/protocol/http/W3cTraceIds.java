@@ -4,6 +4,7 @@ import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Protocol;
+import io.raceproof.protocol.event.RedactionKeyIds;
 import java.util.HexFormat;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -35,8 +36,9 @@ public final class W3cTraceIds {
   /** Returns the 32 hexadecimal digits of the id with which the HTTP {@code entry} arrived. */
   public static Optional<String> findId(Event entry) {
     Operation operation = entry.operation();
-    return operation.protocol() == Protocol.HTTP && operation.seedHints().length() == ID_BYTES
-        ? Optional.of(HexFormat.of().formatHex(operation.seedHints().unwrap()))
+    Bytes hints = RedactionKeyIds.removeId(operation.seedHints());
+    return operation.protocol() == Protocol.HTTP && hints.length() == ID_BYTES
+        ? Optional.of(HexFormat.of().formatHex(hints.unwrap()))
         : Optional.empty();
   }
 }

@@ -3,6 +3,7 @@ package io.raceproof.stores.redis.model;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.codec.FormatException;
 import io.raceproof.protocol.event.Operation;
+import io.raceproof.protocol.event.RedactionKeyIds;
 import java.util.List;
 
 /**
@@ -29,7 +30,8 @@ public record RedisSeedHints(
     int refusedDatabase) {
   public static final long UNKNOWN_TTL = -1;
 
-  public static RedisSeedHints fromBytes(Bytes bytes) {
+  public static RedisSeedHints fromBytes(Bytes hints) {
+    Bytes bytes = RedactionKeyIds.removeId(hints);
     if (bytes.isEmpty()) {
       return new RedisSeedHints("", List.of(), RedisValue.Nil.INSTANCE, 0, 0, "", 0);
     }
