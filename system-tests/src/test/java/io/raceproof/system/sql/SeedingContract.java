@@ -603,6 +603,9 @@ abstract class SeedingContract extends RecordingContract {
       value = {
         "true | INSERT INTO stock (id, sku, quantity, reserved) SELECT 5#, 'N#', 77, 0 WHERE NOT EXISTS (SELECT 1 FROM stock WHERE quantity = 77)",
         "true | INSERT INTO stock (id, sku, quantity, reserved) SELECT 5#, 'N#', 77, 0 WHERE NOT EXISTS (SELECT 1 FROM stock WHERE quantity = 77 FOR UPDATE)",
+        "true | UPDATE stock SET quantity = (SELECT quantity FROM (SELECT quantity FROM stock WHERE id = 7) previous) + # WHERE id = 7 AND quantity >= 1",
+        "false | UPDATE stock SET quantity = (SELECT quantity FROM (SELECT quantity FROM stock WHERE id = 7) previous) + # WHERE id = 7 AND quantity = 4",
+        "false | UPDATE stock SET reserved = 3, quantity = (SELECT quantity FROM (SELECT quantity FROM stock WHERE id = 7) previous) + # WHERE id = 7 AND reserved < 3",
         "false | INSERT INTO stock (id, sku, quantity, reserved) SELECT 50, 'N#', 77, 0 WHERE NOT EXISTS (SELECT 1 FROM stock WHERE id = 50)",
         "false | INSERT INTO stock (id, sku, quantity, reserved) SELECT 5#, 'N#', 7#, 0 WHERE NOT EXISTS (SELECT 1 FROM stock WHERE quantity = 7#)"
       })

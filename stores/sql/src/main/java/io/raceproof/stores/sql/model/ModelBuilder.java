@@ -9,8 +9,10 @@ import io.raceproof.stores.sql.model.StatementModel.Output;
 import io.raceproof.stores.sql.model.StatementModel.Trait;
 import io.raceproof.stores.sql.model.TableScan.Role;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import net.sf.jsqlparser.expression.Expression;
@@ -27,6 +29,7 @@ import net.sf.jsqlparser.statement.select.PlainSelect;
 import net.sf.jsqlparser.statement.select.Select;
 import net.sf.jsqlparser.statement.select.SelectItem;
 import net.sf.jsqlparser.statement.select.SetOperationList;
+import net.sf.jsqlparser.statement.select.TableFunction;
 import net.sf.jsqlparser.statement.select.WithItem;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +40,7 @@ final class ModelBuilder {
   private List<Output> outputs = List.of();
   private final Set<Trait> traits = EnumSet.noneOf(Trait.class);
   private final Set<String> virtualTables = new HashSet<>(Set.of("dual"));
+  private final Set<PlainSelect> queries = Collections.newSetFromMap(new IdentityHashMap<>());
   private @Nullable Operand limit;
   private List<String> sortColumns = List.of();
 
@@ -44,6 +48,10 @@ final class ModelBuilder {
     ScanBuilder scan = new ScanBuilder(scans.size(), table, role);
     scans.add(scan);
     return scan;
+  }
+
+  int countQueries() {
+    return queries.size();
   }
 
   void addJoin(JoinCondition join) {
@@ -101,6 +109,7 @@ final class ModelBuilder {
     } else if (query instanceof SetOperationList union) {
       union.getSelects().forEach(branch -> addQuery(branch, parent, false));
     } else if (query instanceof PlainSelect select) {
+      queries.add(select);
       selectList = addPlainSelect(select, new QueryScope(this, parent), returned);
     }
     if (returned) {
@@ -120,6 +129,8 @@ final class ModelBuilder {
       plain = addSources(nested.getFromItem(), nested.getJoins(), scope, role);
     } else if (source instanceof Select subquery) {
       addQuery(subquery, scope, false);
+    } else if (source instanceof TableFunction call) {
+      scope.addValue(call.getFunction());
     }
     for (Join join : emptyIfNull(joinClauses)) {
       plain &=
@@ -134,6 +145,7 @@ final class ModelBuilder {
               && !join.isNatural()
               && emptyIfNull(join.getUsingColumns()).isEmpty();
       join.getOnExpressions().forEach(scope::addFilter);
+      emptyIfNull(join.getUsingColumns()).forEach(scope::addOrdering);
     }
     if (!plain) {
       scope.markInexact();

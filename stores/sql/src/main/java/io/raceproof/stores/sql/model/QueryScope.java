@@ -134,6 +134,20 @@ final class QueryScope {
     addColumns(expression, scan -> scan.valueColumns);
   }
 
+  /** Adds an assigned expression. The assignment itself describes what it reads of the target. */
+  void addAssignedValue(Expression expression) {
+    ExpressionParts parts = ExpressionParts.of(expression);
+    parts.getSubqueries().forEach(this::addSubquery);
+    for (Column column : parts.getColumns()) {
+      String alias = normalizeName(column.getTableName());
+      String name = normalizeName(column.getColumnName());
+      boolean wholeRow = alias.isEmpty() && scansByAlias.containsKey(name);
+      findScans(wholeRow ? name : alias).stream()
+          .filter(scan -> scan.index > 0)
+          .forEach(scan -> scan.valueColumns.add(wholeRow ? TableScan.ALL_COLUMNS : name));
+    }
+  }
+
   /** Returns the subquery's select list. */
   List<StatementModel.Output> addSubquery(net.sf.jsqlparser.statement.select.Select subquery) {
     return model.addQuery(subquery, this, false);

@@ -60,6 +60,8 @@ final class StatementParser {
           \\w+["`]?\\x20?\\(
           """);
 
+  private static final Pattern SELECT_KEYWORD = Pattern.compile("(?i)(?<![\\w$\"`.])select\\b");
+
   private static final Pattern USER_VARIABLE = Pattern.compile("(?i)set @\\w");
 
   /** MariaDB's prefix that sets variables for one statement. */
@@ -92,11 +94,7 @@ final class StatementParser {
       }
     }
     try {
-      StatementModel parsed =
-          new StatementParser()
-              .interpretStatement(
-                  SqlSyntax.parseTemplate(template, firstSlotIndex),
-                  template.regionMatches(true, 0, "replace ", 0, 8));
+      StatementModel parsed = new StatementParser().interpretTemplate(template, firstSlotIndex);
       return parsed.kind() == Kind.SELECT
               && parsed.scans().isEmpty()
               && !ADVISORY_LOCK.matcher(template).find()
@@ -112,15 +110,25 @@ final class StatementParser {
     return UNKNOWN_FUNCTION.matcher(template).find() ? Kind.UNPARSED : Kind.SESSION;
   }
 
-  private StatementModel interpretStatement(Statement statement, boolean replacesRows)
+  /** A model that lacked one of the template's queries would hide what that reads. */
+  private StatementModel interpretTemplate(String template, int firstSlotIndex)
       throws ParseException {
+    Statement statement = SqlSyntax.parseTemplate(template, firstSlotIndex);
     if (statement instanceof Merge merge) {
       Optional<String> insert = MergeRewriter.toInsert(merge);
       if (insert.isPresent()) {
         model.addTrait(StatementModel.Trait.MERGE);
-        return interpretStatement(SqlSyntax.parseTemplate(insert.get(), 0), false);
+        return interpretTemplate(insert.get(), 0);
       }
     }
+    StatementModel parsed =
+        interpretStatement(statement, template.regionMatches(true, 0, "replace ", 0, 8));
+    return model.countQueries() < SELECT_KEYWORD.matcher(template).results().count()
+        ? StatementModel.ofKind(Kind.UNPARSED)
+        : parsed;
+  }
+
+  private StatementModel interpretStatement(Statement statement, boolean replacesRows) {
     if (statement instanceof Select select) {
       model.addQuery(select, null, true);
       return model.build(Kind.SELECT, List.of(), List.of());
@@ -233,9 +241,7 @@ final class StatementParser {
       @Nullable List<UpdateSet> clauses, List<Assignment> proposedRow) {
     List<Assignment> assignments = new ArrayList<>();
     for (UpdateSet clause : emptyIfNull(clauses)) {
-      ExpressionParts.of(clause.getValues())
-          .getSubqueries()
-          .forEach(subquery -> model.addQuery(subquery, scope, false));
+      scope.addAssignedValue(clause.getValues());
       for (int index = 0; index < clause.getColumns().size(); index++) {
         Expression value = clause.getValue(Math.min(index, clause.getValues().size() - 1));
         assignments.add(

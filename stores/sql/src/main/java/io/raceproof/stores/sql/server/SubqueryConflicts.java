@@ -130,9 +130,18 @@ record SubqueryConflicts(Database database, Set<String> overlappedTemplates) {
                           .anyMatch(other -> target.table().isSameRow(row, other)));
     }
     return target.getEqualities().equals(earlier.getTarget().getEqualities())
-        && (model.kind() == Kind.DELETE
-            || target.conditions().stream()
-                .anyMatch(condition -> model.assignsColumn(condition.column())));
+        && !later.getResult().hasAffectedRows()
+        && (earlier.getModel().kind() == Kind.DELETE || failsFilter(earlier, target));
+  }
+
+  /**
+   * An inequality may still hold after an addition, so only an equality or a known value counts.
+   */
+  private static boolean failsFilter(BoundStatement write, BoundScan target) {
+    return !target.mayMatch(write.getAssignedCells())
+        || write.getModel().assignments().stream()
+            .filter(assignment -> assignment.mode() != StatementModel.Assignment.Mode.SET)
+            .anyMatch(assignment -> target.getEqualities().getValue(assignment.column()).isKnown());
   }
 
   private UnknownRead createRead(BoundStatement earlier, BoundStatement later) {

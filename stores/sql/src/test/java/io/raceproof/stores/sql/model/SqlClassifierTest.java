@@ -10,6 +10,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SqlClassifierTest {
   private static final SqlResult ONE_ROW = SqlResult.ofUpdateCount(1);
@@ -233,6 +234,31 @@ class SqlClassifierTest {
             new SqlResult("", -1, true, List.of("a", "", "c"), List.of(values)),
             SqlResult.ofError("40001"));
     assertThat(SqlResult.decodeAll(SqlResult.encodeAll(results))).isEqualTo(results);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE a SET x = b.y + 1 FROM b WHERE b.id = a.id AND a.id = 7",
+        "UPDATE a JOIN b ON b.id = a.id SET a.x = y WHERE a.id = 7",
+        "UPDATE a SET x = to_jsonb(old) FROM a old WHERE old.id = a.id AND a.id = 7",
+        "UPDATE a SET x = (SELECT count(*) FROM b JOIN c USING (y)) WHERE id = 7",
+        "UPDATE a SET x = (SELECT max(n) FROM b, unnest(b.y) n) WHERE id = 7"
+      })
+  void writeReadsTheColumnsOfItsOtherTables(String sql) {
+    assertThat(createExecution(sql, ONE_ROW).model().scans().get(1).readsColumn("y")).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE a SET x = 1 WHERE id = 7 RETURNING (SELECT y FROM b)",
+        "DELETE FROM a WHERE id = 7 ORDER BY (SELECT y FROM b)",
+        "UPDATE a SET x = v.y FROM (VALUES ((SELECT y FROM b))) v (y) WHERE id = 7"
+      })
+  void statementWithAnUnmodeledQueryIsUnparsed(String sql) {
+    assertThat(createExecution(sql, ONE_ROW).model().kind())
+        .isEqualTo(StatementModel.Kind.UNPARSED);
   }
 
   private List<String> classify(Kind kind, String sql, SqlResult result) {
