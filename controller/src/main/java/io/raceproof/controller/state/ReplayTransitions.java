@@ -196,6 +196,11 @@ final class ReplayTransitions {
     boolean retry = signatures.isRetry(job);
     boolean firstReplay = history.getClassHistory(job.witness()).isUntested();
     signatures.recordVerdict(history, job, command, upgraded, hasFormat5);
+    if (hasFormat5
+        && job.witnessClass().isAnomalous()
+        && command.verdict() instanceof Verdict.Inconclusive) {
+      reports.listReports().forEach(report -> Recurrences.applyTo(report, history));
+    }
     if (upgraded
         && firstReplay
         && (command.verdict() instanceof Verdict.Refuted
@@ -392,6 +397,9 @@ final class ReplayTransitions {
     report.recordRerun(command, upgraded);
     if (report.isFixed()) {
       removeSignatures(report);
+      if (hasFormat5) {
+        signatures.listHistories().forEach(history -> Recurrences.applyTo(report, history));
+      }
     }
   }
 

@@ -708,6 +708,19 @@ public final class Report {
     }
   }
 
+  boolean hasKeyPattern(long patternId) {
+    return contestedKeys.containsKey(patternId);
+  }
+
+  /** See {@link Recurrences}. */
+  void markRecurring(String findingId) {
+    status = ReportStatus.FIXED_UNDECIDED;
+    rerunNote =
+        "a rerun found no harm, but production shows a race on the same keys with that build, which finding "
+            + findingId
+            + " leaves undecided";
+  }
+
   void markBenign(String reason) {
     status = ReportStatus.BENIGN;
     rerunNote = reason;

@@ -12,6 +12,7 @@ import java.util.Optional;
  * any status --a benign replay or rerun----------------&gt; BENIGN
  * any status --a rerun without the harm----------------&gt; FIXED
  * X          --an inconclusive rerun-------------------&gt; X_UNDECIDED
+ * FIXED      --an undecided recurrence-----------------&gt; FIXED_UNDECIDED
  * </pre>
  */
 enum ReportStatus {

@@ -344,6 +344,36 @@ class FindingLifecycleTest {
   }
 
   @Test
+  void undecidedAnomalyOnTheClearedBuildEndsTheFix() throws IOException {
+    leader.replayWitness(createAnomaly(1), createConfirmed("a"));
+    rerunOnBuild(2, REFUTED);
+    String reportId = leader.getOnlyFinding().id();
+    leader.advanceSeconds(1);
+
+    leader.replayWitness(
+        Samples.createAnomalyAt(1, leader.now),
+        new Verdict.Inconclusive("A run did not end within 2000 steps", ""));
+
+    assertThat(leader.listFindings())
+        .filteredOn(finding -> finding.id().equals(reportId))
+        .map(Finding::state)
+        .containsExactly(FindingState.INCONCLUSIVE);
+  }
+
+  @Test
+  void anomalyOnTheReplacedBuildLeavesTheFix() throws IOException {
+    leader.replayWitness(createAnomaly(1), createConfirmed("a"));
+    rerunOnBuild(2, REFUTED);
+    leader.advanceSeconds(1);
+
+    leader.replayWitness(
+        Samples.createAnomalyAt(1, leader.now),
+        new Verdict.Inconclusive(Verdict.OTHER_BUILD_PREFIX + "stock differs", ""));
+
+    assertThat(leader.listFindings()).map(Finding::state).contains(FindingState.FIXED);
+  }
+
+  @Test
   void benignReportIsRerunUnderNewDeclarations() throws IOException {
     leader.replayWitness(createAnomaly(1), createConfirmed("a"));
     rerunOnBuild(2, new Verdict.Benign("stock:1 is declared as bookkeeping"));

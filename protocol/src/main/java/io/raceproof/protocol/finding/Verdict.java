@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Verdict {
   String REMEDY_SEPARATOR = ". To decide it: ";
 
+  /** Starts the reason why a recording of another build than the catalog's is not replayed. */
+  String OTHER_BUILD_PREFIX = "The catalog's build of ";
+
   /** Whether the verdict asserts that the witness does no harm. */
   default boolean dismissesWitness() {
     return !(this instanceof Reproduced || this instanceof Inconclusive);

@@ -2,6 +2,7 @@ package io.raceproof.replay.schedule;
 
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.finding.SandboxException;
+import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.image.BuildId;
 import io.raceproof.replay.plan.OutsideOrder;
 import io.raceproof.replay.plan.ReplayPlan;
@@ -118,7 +119,7 @@ public record RunContext(
               .getBuildDigest(origin)
               .equals(BuildId.parse(origin.buildDigest()).classDigest())) {
         throw new SandboxException(
-            "The catalog's build of "
+            Verdict.OTHER_BUILD_PREFIX
                 + origin.service()
                 + " has digest "
                 + testbed.getBuildDigest(origin)
