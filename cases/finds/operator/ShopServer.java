@@ -69,6 +69,32 @@ public final class ShopServer {
     return 0;
   }
 
+  /** Correct: a lock on the owner's address guards the card. {@code id} is CARD,ADDRESS. */
+  static long depositUnderLock(Jedis redis, String id, long amount) throws Exception {
+    String[] parts = id.split(",");
+    while (redis.setnx("lock:" + parts[1], "1") == 0) {
+      Thread.sleep(50);
+    }
+    try {
+      return depositAmount(redis, "card:" + parts[0], amount);
+    } finally {
+      redis.del("lock:" + parts[1]);
+    }
+  }
+
+  /**
+   * Correct for equal requests: each adds its address to an order's recipients unless it is there.
+   */
+  static long addRecipient(Jedis redis, String id) throws Exception {
+    String[] parts = id.split(",");
+    String stored = redis.get("recipients:" + parts[0]);
+    Thread.sleep(PAUSE_MILLIS);
+    if (!stored.contains(parts[1])) {
+      redis.set("recipients:" + parts[0], stored + ";" + parts[1]);
+    }
+    return 0;
+  }
+
   /** Makes an acceptance depend on the balance. */
   static long reserveAmount(Jedis redis, String id, long amount) {
     if (Long.parseLong(redis.get("account:" + id)) < amount) {
@@ -185,6 +211,8 @@ public final class ShopServer {
       long result =
           switch (path[1]) {
             case "price" -> redis.strlen("prices:" + path[2]);
+            case "locked" -> depositUnderLock(redis, path[2], amount);
+            case "subscribe" -> addRecipient(redis, path[2]);
             case "topup" -> topUpWallet(redis, path[2], amount);
             case "credit" -> creditAccount(redis, path[2], amount);
             case "reserve" -> reserveAmount(redis, path[2], amount);
