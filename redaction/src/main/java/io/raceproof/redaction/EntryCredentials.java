@@ -40,6 +40,9 @@ public final class EntryCredentials {
   private static final byte[] HEADER_SEPARATORS =
       ByteTable.createTable(character -> " ;,=\"&:\\".indexOf(character) >= 0 ? 1 : 0);
 
+  private static final byte[] PART_SEPARATORS =
+      ByteTable.createTable(character -> ".:|!~".indexOf(character) >= 0 ? 1 : 0);
+
   /** An instance without capacity. */
   static final EntryCredentials NONE = new EntryCredentials("");
 
@@ -174,15 +177,37 @@ public final class EntryCredentials {
     if (CredentialHeaders.decodeSessionId(credential.secret) != null) {
       addForm(Base64.getDecoder().decode(secret), Base64.getDecoder().decode(token), credential);
     } else if (PercentEncoding.hasEscape(secret, 0, length)) {
-      addForm(
-          PercentEncoding.decodeText(secret, 0, length, false),
-          PercentEncoding.decodeText(token, 0, length, false),
-          credential);
+      secret = PercentEncoding.decodeText(secret, 0, length, false);
+      token = PercentEncoding.decodeText(token, 0, length, false);
+      addForm(secret, token, credential);
     } else if (Shapes.countDigits(secret, 0, length) >= MIN_UNIQUE_LENGTH) {
       addForm(
           Shapes.removePunctuation(secret, 0, length),
           Shapes.removePunctuation(token, 0, length),
           credential);
+    }
+    if (credential.source == Source.REQUEST_HEADER || credential.source == Source.RESPONSE_HEADER) {
+      addParts(secret, token, credential);
+    }
+  }
+
+  /** A signed cookie, such as {@code s:ID.SIGNATURE}, has a part by which stores name a session. */
+  private void addParts(byte[] secret, byte[] token, Credential original) {
+    for (int start = 0; start < secret.length && secret.length == token.length; ) {
+      int end = start;
+      while (end < secret.length && PART_SEPARATORS[secret[end] & 0xff] == 0) {
+        end++;
+      }
+      if (end - start >= Sensitivity.MIN_TOKEN_LENGTH
+          && end - start < secret.length
+          && !Arrays.equals(secret, start, end, token, start, end)
+          && !path.contains(new String(secret, start, end - start, ISO_8859_1))) {
+        addForm(
+            Arrays.copyOfRange(secret, start, end),
+            Arrays.copyOfRange(token, start, end),
+            original);
+      }
+      start = end + 1;
     }
   }
 

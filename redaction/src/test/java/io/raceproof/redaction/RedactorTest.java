@@ -203,6 +203,23 @@ class RedactorTest {
         .isEqualTo(receiveHeader("/", "cookie", cookie).redactText(sessionId));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "connect.sid=s%3AID.k3Jd9%2BqLmZ0pXw7TbV1cYh5RnA8sUe2Gf",
+        "JSESSIONID=ID.node1",
+        "session=ID|1799383488|k3Jd9qLmZ0pXw7TbV1cYh5Rn"
+      })
+  void idInsideACookieHasTheTokenThatTheRedactedCookieHolds(String form) {
+    String sessionId = "QWE481hT7xLp2Zm9RbK4vNc6Yd";
+    String cookie = form.replace("=ID", "=" + sessionId).replace("AID", "A" + sessionId);
+
+    String key = receiveHeader("/", "cookie", cookie).redactText("sess:" + sessionId);
+
+    assertThat(key).doesNotContain(sessionId);
+    assertThat(redactor.redactHeader("cookie", cookie)).contains(key.substring("sess:".length()));
+  }
+
   @Test
   void keepsShortCookieValuesAndIdsFromThePath() {
     Redactor scoped =
