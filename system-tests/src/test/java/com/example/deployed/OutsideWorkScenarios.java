@@ -3,9 +3,12 @@ package com.example.deployed;
 import com.example.scenario.ScenarioServer;
 import java.io.IOException;
 import java.io.StringReader;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
@@ -96,8 +99,18 @@ public final class OutsideWorkScenarios {
       case "cache" -> cachedStatuses.merge(row.id, "paid", (cached, status) -> status);
       case "timer" -> timers.schedule(this::sendWithoutHook, 1, TimeUnit.HOURS);
       case "socket" -> sendWithoutHook();
+      case "file" -> exportDebit(row.id);
       case "pool" -> idleReaders.add(new StringReader(""));
       default -> new Receipt(new ArrayList<>()).lines().add(row.id);
+    }
+  }
+
+  private static void exportDebit(String id) {
+    try {
+      Path file = Files.createTempFile("debit-", ".csv");
+      Files.delete(Files.writeString(file, id));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -355,6 +355,7 @@ public final class AsyncContext implements SampledAccount.Member, Resumption {
     long senderTraceId = Tracer.getCurrentTraceId();
     if (isDetached() && senderTraceId != 0 && senderTraceId != getTraceId()) {
       branch.owner.markUnknown();
+      AgentRuntime.getBackend().reportWorkerInput();
     }
   }
 
@@ -434,10 +435,10 @@ public final class AsyncContext implements SampledAccount.Member, Resumption {
    * declared this context outside any request. A proof then knows the job as a possible repair.
    * Returns null in a replay, where the start of a job would block an event loop.
    */
-  @Nullable Task obtainBackgroundTask(Activation top) {
+  @Nullable Task obtainBackgroundTask(Activation top, boolean isCall) {
     if (frames.isEmpty()
         || AgentRuntime.getBackend().isReplay()
-        || !branch.owner.admitBackgroundOperation(Step.readClock())) {
+        || !branch.owner.admitBackgroundOperation(Step.readClock(), isCall)) {
       return null;
     }
     if (top.backgroundJob == null) {

@@ -109,13 +109,17 @@ final class AsyncOwner {
   }
 
   /**
-   * Returns whether an operation at {@code nowMicros} is a job's: nothing waits for the tree, no
-   * request feeds it, and it is past any start-up work.
+   * Returns whether an operation at {@code nowMicros} is a job's: nothing waits for the tree, and
+   * it is past any start-up work. If requests feed the tree, only a store's command is one, so that
+   * a callee starts a trace that a replay can run.
    */
-  boolean admitBackgroundOperation(long nowMicros) {
+  boolean admitBackgroundOperation(long nowMicros, boolean isCall) {
     AsyncOwner root = getRoot();
-    if (!detached || isUnknown() || root.polling) {
+    if (!detached || root.polling) {
       return false;
+    }
+    if (isUnknown()) {
+      return !isCall;
     }
     if (root.firstOperationMicros == 0) {
       root.firstOperationMicros = nowMicros;

@@ -82,6 +82,9 @@ public interface Backend extends UnwatchedCounter {
   /** Ends the virtual sleep of the background threads that poll {@code queue}. */
   default void wakeQueuePollers(Object queue) {}
 
+  /** Notes that the calling task feeds a shared worker, which may handle that after a run. */
+  default void reportWorkerInput() {}
+
   /** Whether this is replay mode. The methods below are called only if it is. */
   default boolean isReplay() {
     return false;

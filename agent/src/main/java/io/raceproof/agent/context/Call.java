@@ -34,7 +34,7 @@ public final class Call implements Joinable {
 
   /** Forks from the current task. Returns null if the call is not to be recorded. */
   public static @Nullable Call begin() {
-    Task task = Tracer.getOrStartTask();
+    Task task = Tracer.getOrStartTask(/* isCall= */ true);
     if (task == null) {
       return null;
     }

@@ -39,6 +39,10 @@ public final class Tracer {
    * on the stack, and otherwise returns null. It also returns null while recording is off.
    */
   public static @Nullable Task getOrStartTask() {
+    return getOrStartTask(/* isCall= */ false);
+  }
+
+  static @Nullable Task getOrStartTask(boolean isCall) {
     AgentRuntime.getBackend().blockIfExiting();
     if (!AgentRuntime.getBackend().isEnabled()) {
       return null;
@@ -51,7 +55,7 @@ public final class Tracer {
         return task;
       } else if (!context.mayStartJob()) {
         context.countUnrecordedOperation();
-        return context.obtainBackgroundTask(top);
+        return context.obtainBackgroundTask(top, isCall);
       }
     }
     Iteration iteration = top.iteration;

@@ -218,6 +218,11 @@ public final class ReplayBackend implements Backend {
     time.wakeQueuePollers(queue);
   }
 
+  @Override
+  public void reportWorkerInput() {
+    reportSideEffect(SideEffect.Kind.APPEND, "the queue of a shared worker");
+  }
+
   void reportSideEffect(SideEffect.Kind kind, String target) {
     long traceId = Tracer.getCurrentTraceId();
     if (traceId != 0) {

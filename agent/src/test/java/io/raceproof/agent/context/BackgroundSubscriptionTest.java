@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 class BackgroundSubscriptionTest implements Backend {
   private final HybridClock clock = HybridClock.createSystemClock();
   private final List<Event> events = new ArrayList<>();
+  private int workerInputCount;
 
   @BeforeEach
   void installBackend() {
@@ -43,6 +44,30 @@ class BackgroundSubscriptionTest implements Backend {
   }
 
   @Test
+  void commandOfAWorkerThatARequestFeedsIsAJob() {
+    AsyncContext worker =
+        createOnThread("main", AsyncContext::forkCurrent)
+            .addFrames(this, FrameLists.obtainSingleton("shop.Prices", "evict", "P.java", 7));
+    Tracer.runJob("request", worker::receiveElement);
+    events.clear();
+
+    runCommand(worker);
+
+    assertThat(events).map(Event::kind).containsExactly(EventKind.COMMAND, EventKind.ENTRY);
+    assertThat(events.get(1).operation().isSubscriptionJob()).isTrue();
+  }
+
+  @Test
+  void elementForASharedWorkerIsReported() {
+    AsyncContext worker = createOnThread("main", AsyncContext::forkCurrent);
+
+    Tracer.runJob("request", worker::receiveElement);
+    worker.receiveElement();
+
+    assertThat(workerInputCount).isEqualTo(1);
+  }
+
+  @Test
   void librarysOwnSubscriptionIsNotRecorded() {
     runCommand(createOnThread("worker", AsyncContext::forkCurrent));
 
@@ -53,9 +78,9 @@ class BackgroundSubscriptionTest implements Backend {
   void subscriptionOfStartUpCodeIsAJobOnlyIfItsOperationsGoOn() {
     AsyncOwner owner = createOnThread("main", () -> new AsyncOwner(null, true));
 
-    assertThat(owner.admitBackgroundOperation(1_000_000)).isFalse();
-    assertThat(owner.admitBackgroundOperation(2_000_000)).isFalse();
-    assertThat(new AsyncOwner(owner).admitBackgroundOperation(5_000_000)).isTrue();
+    assertThat(owner.admitBackgroundOperation(1_000_000, false)).isFalse();
+    assertThat(owner.admitBackgroundOperation(2_000_000, false)).isFalse();
+    assertThat(new AsyncOwner(owner).admitBackgroundOperation(5_000_000, false)).isTrue();
   }
 
   private static <T> T createOnThread(String threadName, Supplier<T> factory) {
@@ -94,6 +119,11 @@ class BackgroundSubscriptionTest implements Backend {
   @Override
   public void emit(DeferredEvent event) {
     events.add(event.createEvent());
+  }
+
+  @Override
+  public void reportWorkerInput() {
+    workerInputCount++;
   }
 
   @Override

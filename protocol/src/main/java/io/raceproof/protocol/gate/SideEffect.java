@@ -25,6 +25,8 @@ public record SideEffect(Kind kind, String target) {
      * A transaction inserts a row and deletes it, as for a reader of its log. The target is the
      * table.
      */
-    TRANSIENT_ROW
+    TRANSIENT_ROW,
+    /** A file is opened for writing. The target is its directory. */
+    FILE_WRITE
   }
 }

@@ -38,6 +38,7 @@ record SurplusEffects(List<List<SideEffect>> serialEffects) {
           case TIMER -> "schedule a task of %s for later";
           case TRANSIENT_ROW ->
               "insert and delete a row of %s in one transaction, as for a reader of the log,";
+          case FILE_WRITE -> "write a file in %s";
           case FILE_LOCK -> "lock %s";
         };
     return new Verdict.Inconclusive(
