@@ -1,5 +1,6 @@
 package io.raceproof.collector.example;
 
+import io.raceproof.protocol.witness.WriterSites;
 import io.raceproof.analysis.trace.RelayedRequests;
 import io.raceproof.analysis.trace.StoreAliases;
 import io.raceproof.protocol.cluster.ExampleSource;
@@ -35,7 +36,7 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
-/** Finds the reading sites in recorded traces. */
+/** Finds the reading and writing sites in recorded traces. */
 final class ExampleExtractor {
   private static final int MAX_TRACE_COUNT = 16;
   private static final int MAX_SEARCHED_BYTES = 8192;
@@ -105,8 +106,7 @@ final class ExampleExtractor {
   }
 
   /**
-   * Returns an example for each reading site of {@code trace}, and for each consumer of its
-   * messages.
+   * Returns an example for each reading and each writing site of {@code trace}, and for each consumer of its messages.
    */
   List<ExampleSource.Example> listExamples(Trace trace) {
     boolean job =
@@ -124,9 +124,7 @@ final class ExampleExtractor {
     for (Event event : trace.events()) {
       for (Access access : event.accesses()) {
         Resource resource = access.resource();
-        if (resource.isLock()
-            || StartupCalls.isStartupCall(event)
-            || !(job || access.type().isRead() || isPublish(event))) {
+        if (resource.isLock() || StartupCalls.isStartupCall(event)) {
           continue;
         }
         KeyTemplate keys =
@@ -144,6 +142,11 @@ final class ExampleExtractor {
                   resource.store(),
                   keys,
                   workRank + (showsValue(access.type(), access.before()) ? 1 : 0)),
+              site -> createExample(site, event, resource));
+        }
+        if (!job && access.type().isWrite() && access.type() != AccessType.APPEND) {
+          examples.computeIfAbsent(
+              WriterSites.createSite(hashWriterSite(trace, event, access), resource.store(), keys),
               site -> createExample(site, event, resource));
         }
         for (Event delivery : listDeliveries(event)) {
@@ -201,6 +204,14 @@ final class ExampleExtractor {
         ? template
         : KeyTemplate.ofKey(
             key, word -> own.stream().anyMatch(input -> input.pathWords.contains(word)));
+  }
+
+  /** A site's callers count only by whether a message starts them, and whether they subtract. */
+  private static long hashWriterSite(Trace trace, Event event, Access write) {
+    boolean delivery = trace.findRootEntry().filter(root -> !root.messages().isEmpty()).isPresent();
+    boolean subtracts =
+        write.type() == AccessType.INCREMENT && write.after().number() < write.before().number();
+    return Hashing.combineHashes(hashMethods(event.site()), (delivery ? 2 : 0) + (subtracts ? 1 : 0));
   }
 
   private static long hashSite(Event event) {

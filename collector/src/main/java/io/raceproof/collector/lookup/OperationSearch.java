@@ -12,6 +12,7 @@ import io.raceproof.protocol.witness.OperationQuery;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -65,8 +66,12 @@ final class OperationSearch {
     // The order of batches from several emitters is not that of their events.
     int sufficientCount = query.coversAllEmitters() ? Integer.MAX_VALUE : MAX_EVENT_COUNT;
     List<Event> matches = new ArrayList<>();
+    Predicate<Batch> batchFilter =
+        query.selectsByKey() ? new KeyTraceFilter(query::matchesKey) : batch -> true;
     for (int index = 0; index < entries.size() && matches.size() < sufficientCount; index++) {
-      readEvents(entries.get(index)).stream().filter(query::matches).forEach(matches::add);
+      readEvents(entries.get(index), batchFilter).stream()
+          .filter(query::matches)
+          .forEach(matches::add);
     }
     matches.removeIf(
         event -> query.coversAllEmitters() && event.position().startMicros() >= key.nearMicros());
@@ -93,17 +98,18 @@ final class OperationSearch {
         .filter(
             entries ->
                 entries.stream()
-                    .flatMap(entry -> readEvents(entry).stream())
+                    .flatMap(entry -> readEvents(entry, batch -> true).stream())
                     .limit(1)
                     .anyMatch(event -> query.matchesService(event.origin())))
         .flatMap(List::stream)
+        .sorted(Comparator.comparingLong(entry -> entry.getBatchId().sequence()))
         .toList();
   }
 
-  private List<Event> readEvents(LogEntry entry) {
+  private List<Event> readEvents(LogEntry entry, Predicate<Batch> filter) {
     try {
       Batch batch = log.readBatch(entry);
-      return batch == null ? List.of() : batch.decodeEvents();
+      return batch == null || !filter.test(batch) ? List.of() : batch.decodeEvents();
     } catch (FormatException malformed) {
       // A trace lookup reports the batch if a witness needs it.
       return List.of();

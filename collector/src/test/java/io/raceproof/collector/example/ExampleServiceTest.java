@@ -1,5 +1,6 @@
 package io.raceproof.collector.example;
 
+import io.raceproof.protocol.witness.WriterSites;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
@@ -133,6 +134,21 @@ class ExampleServiceTest {
 
     assertThat(findTraces("visits:1")).hasSize(1);
     assertThat(findTraces("stock:1")).hasSize(3);
+  }
+
+  @Test
+  void writerHasOneExampleForAllCallersAndOnlyItsOwnQueryListsIt() throws IOException {
+    Trace page = startRequest("/price").read("price:1").store();
+    startRequest("/evict").setRootEndpoint(1).access(AccessType.DELETE, "price:2").store();
+    Trace eviction = startRequest("/evict").setRootEndpoint(2).access(AccessType.DELETE, "price:3").store();
+    startService();
+
+    assertThat(findTraces("price:9")).containsExactly(page);
+    assertThat(
+            service.listExamples(
+                List.of(WriterSites.createQueryKey(new Resource(STORE, "price:9", "")))))
+        .extracting(example -> example.traceId())
+        .containsExactly(eviction.traceId());
   }
 
   @Test

@@ -4,6 +4,7 @@ import static io.raceproof.collector.simulation.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventId;
 import io.raceproof.protocol.event.EventKind;
@@ -71,6 +72,41 @@ class OffsettingCallTest {
     cluster.queue.runFor(2 * SECOND);
 
     assertThat(result.getNow(List.of())).extracting(Event::getId).containsExactly(charge.getId());
+  }
+
+  @Test
+  void lookupFindsAWritersCommandsOnOneKey() {
+    cluster.addEmitter("shop");
+    cluster.queue.runFor(3 * SECOND);
+    Event eviction = emitDelete("CONSUME prices", "price:1");
+    emitDelete("CONSUME prices", "price:2");
+    emitDelete("POST /prices", "price:1");
+    cluster.queue.runFor(2 * SECOND);
+    CompletableFuture<List<Event>> result = new CompletableFuture<>();
+
+    cluster
+        .collectors
+        .get(0)
+        .node
+        .getLookupClient()
+        .findOperations(
+            OperationQuery.ofWriter(
+                eviction, /* byRoot= */ false, TraceBuilder.getResource("price:1"), eviction.position().startMicros()),
+            eviction.position().endMicros() + 30 * SECOND,
+            result);
+    cluster.queue.runFor(2 * SECOND);
+
+    assertThat(result.getNow(List.of())).map(Event::getId).containsExactly(eviction.getId());
+  }
+
+  private Event emitDelete(String endpoint, String key) {
+    SimulatedEmitter emitter = cluster.emitters.get(0);
+    long startMicros = emitter.readMicros();
+    Event command =
+        new TraceBuilder(cluster.queue.random.nextLong(), startMicros, endpoint)
+            .createCommand(Workload.endStep(emitter, startMicros, 1), key, AccessType.DELETE);
+    emitter.emitEvent(command);
+    return command;
   }
 
   private Event emitCall(EventKind kind, String uri) {

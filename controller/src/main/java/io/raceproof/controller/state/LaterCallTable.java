@@ -75,7 +75,7 @@ public final class LaterCallTable {
   /** Whether a complete search has found that nothing offsets an effect of {@code witness}. */
   public boolean rulesOutOffset(Witness witness) {
     List<LaterCalls> found = getResults(witness);
-    return !found.isEmpty()
+    return found.stream().anyMatch(result -> !result.sibling())
         && found.stream().allMatch(LaterCalls::complete)
         && describePossibleOffset(witness).isEmpty();
   }

@@ -1,5 +1,6 @@
 package io.raceproof.protocol.witness;
 
+import java.util.stream.Stream;
 import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Completion;
@@ -48,6 +49,14 @@ public record OperationQuery(
    */
   private static final long SERVICE_EXCHANGES = 5;
 
+  /**
+   * As {@link #ALL_WRITERS}. The target hash has 16 bits each of the hashes of a service's name and
+   * of a {@link #hashWriter writer}, and then the low half of a key's hash, or 0 for any key.
+   */
+  private static final long SERVICE_WRITES = 6;
+
+  private static final long KEY_MASK = 0xffffffffL;
+  private static final long WRITER_MASK = ~LinkIds.CALLEE_MASK & ~KEY_MASK;
   private static final Pattern WORD = Pattern.compile("[\\w-]++");
 
   public OperationQuery(long emitterId, long targetHash) {
@@ -101,9 +110,39 @@ public record OperationQuery(
         SERVICE_EXCHANGES, hashService(service) | hashId(id), fromMicros, null);
   }
 
+  /**
+   * Selects the writes since {@code fromMicros} by the {@link #hashWriter writer} of {@code
+   * example}: those of {@code key} or, if that is null, all.
+   */
+  public static OperationQuery ofWriter(Event example, boolean byRoot, @Nullable Resource key, long fromMicros) {
+    return new OperationQuery(
+        SERVICE_WRITES,
+        hashService(example.origin().service())
+            | (hashWriter(example, byRoot) & WRITER_MASK)
+            | (key == null ? 0 : key.hashKey() & KEY_MASK),
+        fromMicros,
+        null);
+  }
+
+  /** Hashes the service and the endpoint of {@code event}, and with {@code byRoot} that of its root. */
+  public static long hashWriter(Event event, boolean byRoot) {
+    return Hashing.combineHashes(
+        byRoot ? event.task().rootEndpointId() : 0,
+        Hashing.hashText(event.site().service() + " " + event.site().endpoint()));
+  }
+
+  /** Whether only events that access a key that {@link #matchesKey} can match. */
+  public boolean selectsByKey() {
+    return emitterId == SERVICE_WRITES;
+  }
+
+  public boolean matchesKey(long keyHash) {
+    return (targetHash & KEY_MASK) == 0 || ((targetHash ^ keyHash) & KEY_MASK) == 0;
+  }
+
   /** Whether this query needs every batch of the emitters that {@link #matchesService}. */
   public boolean coversService() {
-    return emitterId == SERVICE_EXCHANGES;
+    return emitterId == SERVICE_EXCHANGES || emitterId == SERVICE_WRITES;
   }
 
   public boolean matchesService(Origin origin) {
@@ -163,7 +202,7 @@ public record OperationQuery(
         || emitterId == TABLE_WRITERS
         || emitterId == UNMODELED_WRITERS
         || emitterId == ALL_CALLERS
-        || emitterId == SERVICE_EXCHANGES;
+        || coversService();
   }
 
   public boolean matches(Event event) {
@@ -175,6 +214,13 @@ public record OperationQuery(
     }
     if (emitterId == SERVICE_EXCHANGES) {
       return matchesService(event.origin()) && event.kind() == EventKind.ENTRY && carriesId(event);
+    }
+    if (emitterId == SERVICE_WRITES) {
+      return matchesService(event.origin())
+          && Stream.of(false, true).anyMatch(byRoot -> ((hashWriter(event, byRoot) ^ targetHash) & WRITER_MASK) == 0)
+          && event.accesses().stream()
+              .anyMatch(
+                  access -> access.type().isWrite() && matchesKey(access.resource().hashKey()));
     }
     if (event.operation().completion() != Completion.REPLIED) {
       return false;

@@ -11,6 +11,7 @@ import io.raceproof.protocol.witness.ConsultedReaders;
 import io.raceproof.protocol.witness.ReaderExamples;
 import io.raceproof.protocol.witness.ReaderSite;
 import io.raceproof.protocol.witness.ReaderSource;
+import io.raceproof.protocol.witness.WriterSites;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -59,6 +60,7 @@ public final class CollectorReaders implements ReaderSource {
   private final Map<Set<Resource>, ReaderExamples> answers = new LinkedHashMap<>();
   private final Set<Resource> consultedKeys = new LinkedHashSet<>();
   private final Map<Long, Integer> ranksBySite = new TreeMap<>();
+  private final Map<Long, Integer> writerRanksBySite = new TreeMap<>();
   private @Nullable IOException lookupFailure;
   private boolean incomplete;
 
@@ -104,6 +106,26 @@ public final class CollectorReaders implements ReaderSource {
     };
   }
 
+  /**
+   * Returns the current examples of the requests and deliveries that write keys like {@code key}. A
+   * further such site then counts as unconsulted, but no proof stores them.
+   */
+  List<Trace> fetchWriters(Resource key) throws IOException {
+    Resource queryKey = WriterSites.createQueryKey(key);
+    consultedKeys.add(queryKey);
+    return readExamples(List.of(queryKey), site -> true, writerRanksBySite);
+  }
+
+  /** Returns the current jobs that use {@code keys}, without counting them as consulted. */
+  List<Trace> fetchJobs(List<Resource> keys) throws IOException {
+    return readExamples(keys, site -> site.rank() > 1, new TreeMap<>());
+  }
+
+  /** Counts the writers as unconsulted, so that a report is replayed after max_staleness. */
+  void forgetWriters() {
+    writerRanksBySite.clear();
+  }
+
   /** Throws the cause of the last failed lookup, if there was one. */
   void checkLookups() throws IOException {
     if (lookupFailure != null) {
@@ -121,19 +143,31 @@ public final class CollectorReaders implements ReaderSource {
   }
 
   ConsultedReaders getConsultedReaders() {
-    return new ConsultedReaders(List.copyOf(consultedKeys), new TreeMap<>(ranksBySite));
+    Map<Long, Integer> ranks = new TreeMap<>(ranksBySite);
+    ranks.putAll(writerRanksBySite);
+    return new ConsultedReaders(List.copyOf(consultedKeys), ranks);
   }
 
   private List<Trace> fetchTraces(List<Resource> keys) {
     try {
-      List<Offer> offers = listOffers(keys);
-      offers.sort(Comparator.comparing(Offer::example, compareUsefulness(keys).reversed()));
-      return readBestExamples(offers);
+      return readExamples(keys, site -> true, ranksBySite);
     } catch (IOException e) {
       lookupFailure = e;
       throw new SandboxException(
           "the collectors did not supply the readers of the affected keys: " + e.getMessage(),
           "check the collectors with `raceproof status`, then run `raceproof retry`");
+    }
+  }
+
+  /** Adds the sites of the returned examples to {@code ranks}. */
+  private List<Trace> readExamples(
+      List<Resource> keys, Predicate<ReaderSite> siteFilter, Map<Long, Integer> ranks)
+      throws IOException {
+    try {
+      List<Offer> offers = listOffers(keys);
+      offers.removeIf(offer -> !siteFilter.test(offer.example.site()));
+      offers.sort(Comparator.comparing(Offer::example, compareUsefulness(keys).reversed()));
+      return readBestExamples(offers, ranks);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new SandboxException("the sandbox worker is stopping", "repeat the replay");
@@ -187,7 +221,8 @@ public final class CollectorReaders implements ReaderSource {
   }
 
   /** Reads the first offer of each site that its holder still has. */
-  private List<Trace> readBestExamples(List<Offer> offers) throws IOException {
+  private List<Trace> readBestExamples(List<Offer> offers, Map<Long, Integer> ranks)
+      throws IOException {
     Map<Long, Trace> traces = new LinkedHashMap<>();
     Set<Long> servedSiteIds = new HashSet<>();
     Set<ExampleSource> failedHolders = new HashSet<>();
@@ -221,7 +256,7 @@ public final class CollectorReaders implements ReaderSource {
         }
       }
       servedSiteIds.add(site.id());
-      ranksBySite.merge(site.id(), site.rank(), Math::max);
+      ranks.merge(site.id(), site.rank(), Math::max);
     }
     if (!offers.stream().allMatch(offer -> servedSiteIds.contains(offer.example.site().id()))) {
       throw new IOException("no holder of a listed example sent it");

@@ -1,5 +1,6 @@
 package io.raceproof.replay.worker;
 
+import java.util.Collections;
 import io.raceproof.protocol.cluster.LaterCalls;
 import io.raceproof.protocol.cluster.OperationSource;
 import io.raceproof.protocol.cluster.ServiceLoss;
@@ -33,7 +34,7 @@ import java.util.stream.Stream;
 
 /**
  * Searches the collectors' logs for the calls within {@code max_staleness} that name an id from the
- * reply to one of a candidate's outside calls. Each search continues the previous one.
+ * reply to one of a candidate's outside calls, or the {@link EntityCalls entity} of several. Each search continues the previous one.
  */
 public record LaterCallSearch(
     OperationSource operations, Candidate candidate, Declarations declarations) {
@@ -44,6 +45,7 @@ public record LaterCallSearch(
 
   /** Lists the outside calls that a replay may find to be duplicates of each other. */
   public List<Event> listPossibleDuplicates() {
+    EntityCalls entities = new EntityCalls(candidate, List.of());
     List<Event> calls =
         candidate.traces().stream()
             .flatMap(trace -> trace.events().stream())
@@ -53,7 +55,7 @@ public record LaterCallSearch(
                 call ->
                     LinkIds.findUnansweredRequest(call).isPresent()
                         || Events.findDependencyKind(call, declarations) == Dependency.Kind.EFFECT)
-            .filter(call -> !OutsideCauses.listReplyIds(call).isEmpty())
+            .filter(call -> !OutsideCauses.listReplyIds(call).isEmpty() || !entities.listEntityIds(call).isEmpty())
             .toList();
     return calls.size() < 2 ? List.of() : calls.stream().limit(MAX_CALL_COUNT).toList();
   }
@@ -186,7 +188,13 @@ public record LaterCallSearch(
                 .mapToLong(effect -> effect.position().endMicros())
                 .reduce(candidate.witness().endMicros(), Math::max)
             + TimeUnit.MICROSECONDS.convert(declarations.maxStaleness());
-    if (OutsideCauses.listReplyIds(call).isEmpty()) {
+    EntityCalls entities = new EntityCalls(candidate, duplicates);
+    List<String> entityIds =
+        entities.listEntityIds(call).stream()
+            .filter(id -> duplicates.contains(call) && entities.listDuplicates(call, id).size() > 1)
+            .limit(MAX_ID_COUNT)
+            .toList();
+    if (OutsideCauses.listReplyIds(call).isEmpty() && entityIds.isEmpty()) {
       return previous;
     }
     long searchedMicros = operations.readLogRange().nowMicros();
@@ -194,17 +202,17 @@ public record LaterCallSearch(
     boolean truncated = ids.size() > MAX_ID_COUNT;
     for (String id : truncated ? List.<String>of() : ids) {
       List<Event> found = new ArrayList<>();
-      for (OperationQuery query : listQueries(call, id)) {
-        truncated |= !OperationPages.readAllPages(operations, query, deadlineMicros, found);
-      }
+      truncated |= !addLaterCalls(call, id, deadlineMicros, found);
       found.stream()
-          .filter(later -> Events.BY_START.compare(call, later) < 0)
-          .map(later -> redirectTo(call, later))
-          .filter(later -> !Events.isReadingCall(later, declarations))
-          .filter(later -> !isRefused(later))
           .filter(later -> !Annotations.isAnnotation(call, id, later))
           .map(later -> Events.describeRoute(later).replace(id, "{}"))
           .forEach(routes::add);
+    }
+    for (String id : entityIds) {
+      List<Event> effects = entities.listDuplicates(call, id);
+      List<Event> found = new ArrayList<>();
+      truncated |= !addLaterCalls(Collections.max(effects, Events.BY_START), id, deadlineMicros, found);
+      routes.addAll(EntityCalls.selectRoutes(call, effects, found));
     }
     // A log may delete batches during the lookups.
     boolean missedBatches =
@@ -221,6 +229,23 @@ public record LaterCallSearch(
         complete,
         previous.repliedMicros(),
         previous.sibling());
+  }
+
+  /** Adds the calls after {@code call} that name {@code id} and may write. False if too many. */
+  private boolean addLaterCalls(Event call, String id, long deadlineMicros, List<Event> laterCalls)
+      throws IOException {
+    List<Event> found = new ArrayList<>();
+    boolean whole = true;
+    for (OperationQuery query : listQueries(call, id)) {
+      whole &= OperationPages.readAllPages(operations, query, deadlineMicros, found);
+    }
+    found.stream()
+        .filter(later -> Events.BY_START.compare(call, later) < 0)
+        .map(later -> redirectTo(call, later))
+        .filter(later -> !Events.isReadingCall(later, declarations))
+        .filter(later -> !isRefused(later))
+        .forEach(laterCalls::add);
+    return whole;
   }
 
   /** A conflict may mean that the offset exists already, and a server's error may follow one. */

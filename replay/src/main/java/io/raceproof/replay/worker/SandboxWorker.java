@@ -96,7 +96,7 @@ public final class SandboxWorker implements AutoCloseable {
 
   /**
    * The jobs that hold a lease but no slot, as they wait for {@link ConflictQueues their turn} or
-   * for {@link SchemaChanges}, or deliver their verdict.
+   * for {@link SchemaChanges} and {@link RepairingWrites}, or deliver their verdict.
    */
   private final Set<Long> waitingJobIds = ConcurrentHashMap.newKeySet();
 
@@ -298,6 +298,32 @@ public final class SandboxWorker implements AutoCloseable {
           job.bundle() == null
               ? List.of()
               : selections.stream().map(SelectedBuild::service).distinct().toList();
+      SchemaChanges changes =
+          new SchemaChanges(
+              collectors,
+              job.bundle() == null
+                  ? CandidateProver.listPredictedActors(verdict, candidate)
+                  : List.of());
+      RepairingWrites repairs =
+          new RepairingWrites(collectors, readers, job.laterCalls(), candidate);
+      RepairingWrites.Result tested =
+          job.bundle() == null
+              ? repairs.testVerdict(verdict)
+              : new RepairingWrites.Result(verdict, Duration.ZERO);
+      Duration delay = changes.computeDelay(Instant.now());
+      boolean awaitsReads = !delay.isZero() || changes.hasMissingRead();
+      // A busy leader takes as long to store a verdict as a warm replay runs. But the next job of
+      // this conflict must know of a proof.
+      if (awaitsReads || !tested.delay().isZero() || !(verdict instanceof Verdict.Reproduced)) {
+        waitingJobIds.add(job.jobId());
+        slotReleased = true;
+        releaseSlot(slot, leased);
+      }
+      if (awaitsReads) {
+        Thread.sleep(delay.toMillis());
+        changes.awaitReads(Thread::sleep);
+      }
+      verdict = repairs.awaitVerdict(tested, Thread::sleep);
       ReplayInputs inputs =
           new ReplayInputs(
               settings,
@@ -309,25 +335,6 @@ public final class SandboxWorker implements AutoCloseable {
               verdict instanceof Verdict.Reproduced && sharedLength.isPresent()
                   ? sharedLength.getAsInt()
                   : null);
-      SchemaChanges changes =
-          new SchemaChanges(
-              collectors,
-              job.bundle() == null
-                  ? CandidateProver.listPredictedActors(verdict, candidate)
-                  : List.of());
-      Duration delay = changes.computeDelay(Instant.now());
-      boolean awaitsReads = !delay.isZero() || changes.hasMissingRead();
-      // A busy leader takes as long to store a verdict as a warm replay runs. But the next job of
-      // this conflict must know of a proof.
-      if (awaitsReads || !(verdict instanceof Verdict.Reproduced)) {
-        waitingJobIds.add(job.jobId());
-        slotReleased = true;
-        releaseSlot(slot, leased);
-      }
-      if (awaitsReads) {
-        Thread.sleep(delay.toMillis());
-        changes.awaitReads(Thread::sleep);
-      }
       deliverVerdict(
           job,
           job.restrictVerdict(changes.findDoubt().orElse(verdict), configuration.get().reporting()),
@@ -378,6 +385,9 @@ public final class SandboxWorker implements AutoCloseable {
               instanceof Verdict.Reproduced reproduced
           && Reporting.PROVEN.deriveState(reproduced.proof().assessment(), Decision.UNDECIDED)
               == FindingState.CONFIRMED
+          && new RepairingWrites(collectors, readers, leased.job.laterCalls(), leased.candidate)
+              .testVerdict(reproduced)
+              .equals(new RepairingWrites.Result(reproduced, Duration.ZERO))
           && slots.isOpen(slot)) {
         deliverPreview(leased.job, reproduced.proof(), early.candidate());
       }

@@ -327,12 +327,17 @@ public final class TraceBuilder {
 
   /** The last events of the first two traces conflict, and the other traces are related. */
   public static Candidate createCandidate(TraceBuilder... traces) {
+    return createCandidate(0, traces);
+  }
+
+  /** As {@link #createCandidate(TraceBuilder...)}, with the hash of the contested key. */
+  public static Candidate createCandidate(long keyHash, TraceBuilder... traces) {
     Witness witness =
         new Witness(
             Signature.of(0, 0, 0),
             0,
             Anomaly.NONE,
-            0,
+            keyHash,
             traces[0].getLastEvent().getId(),
             traces[1].getLastEvent().getId(),
             Stream.of(traces).skip(2).map(trace -> trace.traceId).toList(),

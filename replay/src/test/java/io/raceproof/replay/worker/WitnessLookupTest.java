@@ -63,6 +63,7 @@ class WitnessLookupTest {
   private final TraceBuilder first = createCharge(11, "ch_1001");
   private final TraceBuilder second = createCharge(12, "ch_1002");
   private final List<Event> charges = List.of(first.getLastEvent(), second.getLastEvent());
+  private long keyHash;
   private boolean logsLost;
   private List<Dependency> dependencies = List.of();
   private final List<Event> loggedCalls = new ArrayList<>();
@@ -283,6 +284,28 @@ class WitnessLookupTest {
     assertThat(proveCandidate().isWitnessed()).isTrue();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "/v1/refunds?order=shop-71&amount=2500, 1, true",
+    "/v1/orders/shop-71/void, 1, true",
+    "/v1/refunds?order=shop-71&charge=ch_1002, 1, true",
+    "/v1/captures?order=shop-71, 2, false",
+    "/v1/refunds?order=shop-72&amount=2500, 1, false"
+  })
+  void fewerCallsForTheEntityThanEffectsOffsetTheHarm(String uri, int count, boolean offset)
+      throws IOException {
+    second.addRedis(300, "SET paid:71 yes -> OK");
+    keyHash = second.getLastEvent().accesses().get(0).resource().hashKey();
+    for (int seconds = 1; seconds <= count; seconds++) {
+      addLoggedCall(uri, seconds);
+    }
+
+    Assessment assessment = proveCandidate();
+
+    assertThat(assessment.offset()).isEqualTo(offset);
+    assertThat(assessment.isWitnessed()).isEqualTo(!offset);
+  }
+
   @Test
   void proofIsUnwitnessedIfItsReadersMayBeIncomplete() throws IOException {
     holdersDown = true;
@@ -475,7 +498,7 @@ class WitnessLookupTest {
 
   private Assessment proveCandidate() throws IOException {
     CollectorReaders readers = new CollectorReaders(collectors, Runnable::run);
-    Candidate candidate = TraceBuilder.createCandidate(first, second);
+    Candidate candidate = TraceBuilder.createCandidate(keyHash, first, second);
     Verdict verdict =
         new CandidateProver(
                 collectors,
@@ -492,51 +515,11 @@ class WitnessLookupTest {
   }
 
   private Proof createProof() {
-    StoreState empty = new StoreState(List.of());
-    Run run =
-        new Run(
-            List.of(0, 1),
-            List.of(
-                new RunStep(0, "", charges.get(0), RunStep.Execution.RECORDED),
-                new RunStep(1, "", charges.get(1), RunStep.Execution.RECORDED)),
-            empty);
-    Map<Integer, Mark> marks = Map.of(0, Mark.NONE, 1, Mark.DUPLICATE_EFFECT);
-    return new Proof(
-            new Diagnosis(Harm.DUPLICATE_EFFECT, Severity.HIGH, "", List.of(), List.of()),
-            null,
-            new Certificate(
-                createDeclarations(),
-                empty,
-                List.of(),
-                List.of(),
-                run,
-                List.of(),
-                marks,
-                List.of(),
-                run,
-                run,
-                null),
-            Evidence.OBSERVED,
-            List.of(),
-            List.of(),
-            new Outcome("", List.of(), List.of(), List.of()),
-            List.of(),
-            List.of(),
-            List.of(),
-            List.of(),
-            List.of())
-        .withAssessment(
-            new Assessment(
-                List.of(ProofKind.DUPLICATE_EFFECT),
-                null,
-                0,
-                false,
-                new OutcomeKey("", "", "", List.of()),
-                ""));
+    return WitnessedProofs.createProof(createDeclarations(), charges, ProofKind.DUPLICATE_EFFECT, null);
   }
 
   private static TraceBuilder createCharge(long traceId, String chargeId) {
     return new TraceBuilder(traceId, 0, 900)
-        .addCall(100, 200, "/v1/charges", "{\"id\":\"" + chargeId + "\",\"status\":\"paid\"}");
+        .addCall(100, 200, "/v1/charges?order=shop-71&amount=2500", "{\"id\":\"" + chargeId + "\",\"status\":\"paid\"}");
   }
 }

@@ -1,5 +1,6 @@
 package io.raceproof.server.node;
 
+import io.raceproof.replay.worker.WriterCache;
 import io.raceproof.collector.Collector;
 import io.raceproof.collector.CollectorOptions;
 import io.raceproof.collector.DataPort;
@@ -11,12 +12,12 @@ import io.raceproof.controller.raft.Voter;
 import io.raceproof.images.CatalogImages;
 import io.raceproof.images.ImagePrefetcher;
 import io.raceproof.protocol.cluster.CandidateSink;
+import io.raceproof.protocol.cluster.CollectorDirectory;
 import io.raceproof.protocol.cluster.CollectorRegistry;
 import io.raceproof.protocol.cluster.ControllerGroup;
 import io.raceproof.protocol.cluster.EmitterRoster;
 import io.raceproof.protocol.cluster.Member;
 import io.raceproof.protocol.cluster.NodeRegistry;
-import io.raceproof.protocol.cluster.OperationSource;
 import io.raceproof.protocol.cluster.ReaderRegistry;
 import io.raceproof.protocol.cluster.ReplayQueue;
 import io.raceproof.protocol.cluster.Role;
@@ -27,6 +28,7 @@ import io.raceproof.protocol.concurrent.PeriodicTask;
 import io.raceproof.protocol.io.PrivateFiles;
 import io.raceproof.replay.worker.CollectorReaders;
 import io.raceproof.replay.worker.LaterCallSearch;
+import io.raceproof.replay.worker.LaterWriteSearch;
 import io.raceproof.replay.worker.SandboxOptions;
 import io.raceproof.replay.worker.SandboxWorker;
 import io.raceproof.server.api.ApiServer;
@@ -200,13 +202,22 @@ public final class Node implements AutoCloseable {
     }
   }
 
-  private void startLaterCallSearch(Controller controller, OperationSource collectors) {
+  private void startLaterCallSearch(Controller controller, CollectorDirectory collectors) {
+    ExecutorService threads =
+        Executors.newCachedThreadPool(task -> new Thread(task, "writer-examples"));
+    components.push(threads::shutdownNow);
+    WriterCache writers = new WriterCache(collectors, threads);
     LaterCallService.Searcher searcher =
         (candidate, known, complete, losses) -> {
-          var search =
-              new LaterCallSearch(
-                  collectors, candidate, configuration.getConfiguration().declarations());
-          return search.searchCalls(search.listPossibleDuplicates(), known, complete, losses);
+          var declarations = configuration.getConfiguration().declarations();
+          var search = new LaterCallSearch(collectors, candidate, declarations);
+          return new LaterWriteSearch(collectors, candidate, declarations)
+              .addResults(
+                  search.searchCalls(search.listPossibleDuplicates(), known, complete, losses),
+                  writers,
+                  known,
+                  complete,
+                  losses);
         };
     components.push(
         PeriodicTask.start(

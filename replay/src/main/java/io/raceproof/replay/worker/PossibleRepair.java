@@ -1,0 +1,231 @@
+package io.raceproof.replay.worker;
+
+import io.raceproof.oracle.outcome.Messages;
+import io.raceproof.oracle.outcome.Tokens;
+import io.raceproof.protocol.event.Access;
+import io.raceproof.protocol.event.AccessType;
+import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.KeyPattern;
+import io.raceproof.protocol.event.Protocol;
+import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.event.Trace;
+import io.raceproof.protocol.finding.ProofKind;
+import io.raceproof.protocol.witness.KeyTemplate;
+import io.raceproof.protocol.witness.OperationQuery;
+import io.raceproof.replay.plan.Events;
+import io.raceproof.replay.worker.RacedKey.Write;
+import io.raceproof.stores.api.StoreDrivers;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * A request or consumer whose write may undo a race on a key, judged by its recorded example. A
+ * write that builds on the raced value, or that brings a client's new data, undoes nothing.
+ *
+ * @param example the write, usually to another key of the same pattern
+ */
+record PossibleRepair(RacedKey raced, Write example, Kind kind) {
+  enum Kind {
+    /** Replaces the value by one that it derives from elsewhere, or lets a reader do so. */
+    RECOMPUTATION(ProofKind.LOST_WRITE, ProofKind.STALE_FOR_GOOD, ProofKind.INVARIANT),
+    /** Removes or replaces the value. That ends staleness, but restores no lost write. */
+    INVALIDATION(ProofKind.STALE_FOR_GOOD, ProofKind.INVARIANT),
+    /** Takes back the amount of one of the race's writes. */
+    COMPENSATION(ProofKind.OVERSELL, ProofKind.INVARIANT);
+
+    @SuppressWarnings("ImmutableEnumChecker")
+    private final Set<ProofKind> undoneProofs;
+
+    Kind(ProofKind... undoneProofs) {
+      this.undoneProofs = Set.of(undoneProofs);
+    }
+
+    boolean undoesProof(ProofKind proof) {
+      return undoneProofs.contains(proof);
+    }
+  }
+
+  /** Lists the repairs among {@code examples}. The oracle tests jobs by running them. */
+  static List<PossibleRepair> listRepairs(RacedKey raced, List<Trace> examples) {
+    List<Write> writes =
+        examples.stream()
+            .filter(
+                trace ->
+                    trace
+                        .findRootEntry()
+                        .filter(root -> root.operation().protocol() != Protocol.JOB)
+                        .isPresent())
+            .flatMap(Write::streamWrites)
+            .filter(write -> isAlike(write, raced.key()))
+            .toList();
+    boolean refilled = writes.stream().anyMatch(write -> Messages.hasSafeMethod(getRoot(write)));
+    List<PossibleRepair> repairs = new ArrayList<>();
+    for (Write write : writes) {
+      boolean refills =
+          refilled
+              || writes.stream()
+                  .anyMatch(
+                      other ->
+                          other.trace().traceId() == write.trace().traceId()
+                              && other.access().type() != AccessType.DELETE);
+      for (Kind kind : Kind.values()) {
+        PossibleRepair repair = new PossibleRepair(raced, write, kind);
+        if (!repair.isRaceItself()
+            && repair.fitsExample(refills)
+            && repairs.stream().noneMatch(repair::isSameAs)) {
+          repairs.add(repair);
+        }
+      }
+    }
+    return repairs;
+  }
+
+  /** An example's trace also writes other keys than the one for which the collectors chose it. */
+  private static boolean isAlike(Write write, Resource key) {
+    String written = write.getKey().key();
+    if (!Resource.omitServer(write.getKey().store()).equals(Resource.omitServer(key.store()))) {
+      return false;
+    }
+    if (write.event().operation().protocol().isDatabase()) {
+      return KeyTemplate.ofTable(written).matches(key.key());
+    }
+    Set<String> suppliedWords = Tokens.collectWords(getRoot(write).operation().request().toUtf8());
+    return KeyTemplate.ofKey(written, word -> false).matches(key.key())
+        || (KeyPattern.inferPattern(written).equals(written)
+            && KeyTemplate.ofKey(written, suppliedWords::contains).matches(key.key()));
+  }
+
+  private static Event getRoot(Write write) {
+    return write.trace().findRootEntry().orElseThrow();
+  }
+
+  /** Whether the race writes at the same endpoint, so that only the root tells the two apart. */
+  boolean sharesEndpoint() {
+    return raced.writes().stream().anyMatch(write -> isSameWriter(write.event(), /* byRoot= */ false));
+  }
+
+  /** A request to the race's own endpoint is ordinary work, whichever caller sends it. */
+  private boolean isRaceItself() {
+    return sharesEndpoint()
+        && (!Events.isDelivery(getRoot(example))
+            || raced.writes().stream().anyMatch(write -> isSameWriter(write.event(), /* byRoot= */ true)));
+  }
+
+  boolean isSameWriter(Event event, boolean byRoot) {
+    return OperationQuery.hashWriter(event, byRoot) == OperationQuery.hashWriter(example.event(), byRoot);
+  }
+
+  long getWriterId() {
+    return OperationQuery.hashWriter(example.event(), sharesEndpoint());
+  }
+
+  private boolean isSameAs(PossibleRepair other) {
+    return kind == other.kind
+        && getWriterId() == other.getWriterId()
+        && isAutomatic() == other.isAutomatic()
+        && example.access().type() == other.example.access().type();
+  }
+
+  /** Whether no client asks for it: it handles a message, or picks its keys itself. */
+  boolean isAutomatic() {
+    Event root = getRoot(example);
+    Set<String> ids = EntityCalls.collectIds(example.getKey().key());
+    return Events.isDelivery(root)
+        || (!ids.isEmpty()
+            && Collections.disjoint(ids, Tokens.collectWords(root.operation().request().toUtf8())));
+  }
+
+  /** A statement that selects its rows by other columns may write the raced row, or may not. */
+  boolean namesRacedKey() {
+    return !example.event().operation().protocol().isDatabase()
+        || KeyPattern.inferPattern(example.getKey().key())
+            .equals(KeyPattern.inferPattern(raced.key().key()));
+  }
+
+  /** Whether production's later {@code write}, by this writer, is such a repair of the race. */
+  boolean isRepair(Access write) {
+    if (write.type() != example.access().type()
+        || !RacedKey.changesContent(write)
+        || !(namesRacedKey()
+            ? write.resource().overlaps(raced.key())
+            : KeyTemplate.ofTable(raced.key().key()).matches(write.resource().key()))) {
+      return false;
+    }
+    if (kind != Kind.COMPENSATION) {
+      return !write.after().isKnownEqual(raced.getFinalValue(write.resource()));
+    }
+    OptionalLong delta = RacedKey.computeDelta(write, raced.getFinalValue(write.resource()));
+    Set<Long> racedDeltas = raced.collectDeltas();
+    return delta.isEmpty() || racedDeltas.isEmpty() || racedDeltas.contains(-delta.getAsLong());
+  }
+
+  /** With {@code refills}, code is known that fills the key again after a deletion. */
+  private boolean fitsExample(boolean refills) {
+    AccessType type = example.access().type();
+    if (kind == Kind.COMPENSATION) {
+      return mayCompensate();
+    }
+    if (type == AccessType.INCREMENT || type == AccessType.APPEND || changesSource()) {
+      return false;
+    }
+    boolean automatic = isAutomatic();
+    if (type == AccessType.DELETE) {
+      return (automatic || !readsKey()) && (kind == Kind.RECOMPUTATION) == refills;
+    }
+    boolean blind = type == AccessType.WRITE && !readsKey();
+    boolean recomputes = readsSource() ? blind || automatic : blind && automatic;
+    return kind == Kind.RECOMPUTATION ? recomputes : blind && !recomputes;
+  }
+
+  /** An atomic write whose values the store does not return may add any amount. */
+  private boolean mayCompensate() {
+    OptionalLong delta = example.findDelta();
+    Set<Long> racedDeltas = raced.collectDeltas();
+    if (delta.isEmpty()) {
+      return example.access().type().isRead();
+    }
+    return racedDeltas.isEmpty()
+        || racedDeltas.stream()
+            .anyMatch(other -> Long.signum(other) == -Long.signum(delta.getAsLong()));
+  }
+
+  private boolean readsKey() {
+    String pattern = StoreDrivers.getPattern(example.getKey());
+    return example
+        .streamEarlierAccesses()
+        .anyMatch(
+            earlier ->
+                earlier.type().isRead()
+                    && StoreDrivers.getPattern(earlier.resource().withoutField()).equals(pattern));
+  }
+
+  /** Whether the example reads, and leaves as it is, other data to which the race has written. */
+  private boolean readsSource() {
+    Set<String> sources = raced.collectOtherPatterns(AccessType::isWrite);
+    RacedKey.streamPatterns(example.trace(), AccessType::isWrite).forEach(sources::remove);
+    return RacedKey.streamPatterns(example.trace(), AccessType::isRead).anyMatch(sources::contains)
+        || example.trace().events().stream()
+            .filter(event -> event.kind() == EventKind.CALL && Messages.hasSafeMethod(event))
+            .anyMatch(call -> isCalledByRace(call.operation().target()));
+  }
+
+  private boolean isCalledByRace(String target) {
+    return raced.traces().stream()
+        .flatMap(trace -> trace.events().stream())
+        .anyMatch(
+            event -> event.kind() == EventKind.CALL && event.operation().target().equals(target));
+  }
+
+  /** Whether the example is a further update of other data that the race reads and writes. */
+  private boolean changesSource() {
+    Set<String> sources = raced.collectOtherPatterns(type -> type == AccessType.READ);
+    sources.retainAll(raced.collectOtherPatterns(AccessType::isWrite));
+    return RacedKey.streamPatterns(example.trace(), AccessType::isWrite)
+        .anyMatch(sources::contains);
+  }
+}
