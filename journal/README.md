@@ -113,6 +113,7 @@ Each entry records one design decision or measurement: the problem, the options 
 - [Accepted races have the runs of bugs](accepted-races.md)
 - [Verdicts under irrelevant changes](irrelevant-changes.md)
 - [A repair job that could not be tested](untested-repairs.md)
+- [Repairs that no replay connects with the race](later-repairs.md)
 - [Stubs that depend on the order](order-dependent-stubs.md)
 - [Deciding a reaction from branches](contention-branches.md)
 - [The witness gate](witnessed-gate.md)

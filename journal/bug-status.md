@@ -482,9 +482,16 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | frameworks-14 | The row in PostgreSQL's error stays in clear in a response | Fixed | `FailClosedTest` | [failing-row-in-a-response](bugs/failing-row-in-a-response.md) |
 | frameworks-15 | A double charge that a map hands to a job is refuted | Fixed | `OutsideWorkIT`, `finds/frameworks/pending-map` | [work-outside-the-trace](bugs/work-outside-the-trace.md). A number or a library's own structure is still not seen |
 | frameworks-16 | A short lease whose end a PostgreSQL routine or view tests by `now()` is `fixed` | Fixed | `OutsideWorkIT`, `finds/frameworks/routine-lease` | [database-clock-stands-still](bugs/database-clock-stands-still.md) |
-| checkouts-1 | A duplicate whose work item a job takes between the two writes is `refuted` | Fixed | `ShownHarmTest` | [merged-work-items](bugs/merged-work-items.md) |
-| checkouts-2 | A cancellation that overtakes its timed-out step is `refuted` | Fixed | `IssueOrderTest` | [expected-order](bugs/expected-order.md) |
-| checkouts-3 | A double charge through an outbox row that its own transaction deletes is `refuted` | Fixed | `OutsideWorkIT` | [work-outside-the-trace](bugs/work-outside-the-trace.md) |
+| checkouts-1 | A duplicate whose work item a job takes between the two writes is `refuted` | Fixed | `ShownHarmTest`, `finds/checkouts/merged-items` | [merged-work-items](bugs/merged-work-items.md) |
+| checkouts-2 | A cancellation that overtakes its timed-out step is `refuted` | Fixed | `IssueOrderTest`, `finds/checkouts/cancellations` | [expected-order](bugs/expected-order.md) |
+| checkouts-3 | A double charge through an outbox row that its own transaction deletes is `refuted` | Fixed | `OutsideWorkIT`, `finds/checkouts/log-outbox` | [work-outside-the-trace](bugs/work-outside-the-trace.md) |
+| checkouts-4 | A stale or lost value is reported although a consumer or request replaces it within seconds | Fixed | `RepairingWritesTest`, `finds/checkouts/repairs` | [repair-by-a-consumer-or-request](bugs/repair-by-a-consumer-or-request.md) |
+| checkouts-5 | An oversell is reported although a saga or a gateway restores the count | Fixed | `RepairingWritesTest`, `finds/checkouts/compensations` | [repair-by-a-consumer-or-request](bugs/repair-by-a-consumer-or-request.md) |
+| checkouts-6 | A refund that names the order leaves its duplicate a report | Fixed | `WitnessLookupTest`, `finds/checkouts/webhook-refund` | [refund-names-the-order](bugs/refund-names-the-order.md) |
+| checkouts-7 | Work that a reactive worker batches clears a double charge, and leaves a repaired cache a report | Fixed | `BackgroundSubscriptionTest`, `finds/checkouts/sink-workers` | [batching-worker](bugs/batching-worker.md) |
+| checkouts-8 | The id inside a signed cookie stays in clear in its session's key | Fixed | `RedactorTest`, `finds/checkouts/secrets` | [id-inside-a-cookie](bugs/id-inside-a-cookie.md) |
+| checkouts-9 | A repeated file export is `refuted` | Fixed | `OutsideWorkIT`, `finds/checkouts/file-export` | [written-file](bugs/written-file.md) |
+| checkouts-10 | An oversell is reported if a later consumer compensates it without restoring the count. Found by reading | Open | None | [later-repairs](later-repairs.md) |
 | overload-1 | An inconclusive recheck leaves a refunded duplicate a report | Fixed | `RecheckTest`, `finds/history/paused-recheck` | [refund-search-comes-too-late](bugs/refund-search-comes-too-late.md) |
 | overload-3 | After a controller outage of over two minutes, its double charges are only anomalies | Fixed | `RetentionTest`, `finds/history/controller-outage` | [refund-search-comes-too-late](bugs/refund-search-comes-too-late.md) |
 | lifecycle-1 | A triple charge is reported although both duplicates are refunded, or is an anomaly if one is | Fixed | `WitnessLookupTest`, `finds/history/refunded-triple-charge`, `finds/history/partly-refunded-triple-charge` | [refund-search-assumptions](bugs/refund-search-assumptions.md) |

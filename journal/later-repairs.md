@@ -48,7 +48,14 @@ early and its events later, so its repair would have been missed. I found that b
 
 Each case is one run, on four cores of a shared machine.
 
-RESULTS
+| Check | Before | After |
+|---|---|---|
+| The seven cases, and `queued-locked` | Reported; four were run again here | Anomalies that name the repair, and no post |
+| `unrelated-evict`: the consumer exists, but does not run for the raced key | Not run | Reported |
+| The 116 bugs of corpus sets 1 to 6 whose recorded trials have a proof, run live | Not run | 114 confirmed |
+
+The other two are anomalies for reasons that this change does not give: `declineoverwrite` for a stub's different replies, and `snapshotundo` for an order that production's
+record did not show. That run preceded the trace filter and the limit on callers.
 
 ## What remains
 

@@ -31,6 +31,7 @@ class CancelOvertakes {
       return sendRequest(
           "inventory", "/cancelovertakes/reserveUnit/" + request.id(), request.body(), 500);
     } catch (java.net.http.HttpTimeoutException timeout) {
+      callService("inventory", "cancelReservation", request);
       return createReply(409, "cancelled");
     }
   }

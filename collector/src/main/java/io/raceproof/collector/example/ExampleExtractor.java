@@ -1,6 +1,5 @@
 package io.raceproof.collector.example;
 
-import io.raceproof.protocol.witness.WriterSites;
 import io.raceproof.analysis.trace.RelayedRequests;
 import io.raceproof.analysis.trace.StoreAliases;
 import io.raceproof.protocol.cluster.ExampleSource;
@@ -21,6 +20,7 @@ import io.raceproof.protocol.event.ValueSummary;
 import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.protocol.witness.KeyTemplate;
 import io.raceproof.protocol.witness.ReaderSite;
+import io.raceproof.protocol.witness.WriterSites;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -106,7 +106,8 @@ final class ExampleExtractor {
   }
 
   /**
-   * Returns an example for each reading and each writing site of {@code trace}, and for each consumer of its messages.
+   * Returns an example for each reading and each writing site of {@code trace}, and for each
+   * consumer of its messages.
    */
   List<ExampleSource.Example> listExamples(Trace trace) {
     boolean job =
@@ -211,7 +212,8 @@ final class ExampleExtractor {
     boolean delivery = trace.findRootEntry().filter(root -> !root.messages().isEmpty()).isPresent();
     boolean subtracts =
         write.type() == AccessType.INCREMENT && write.after().number() < write.before().number();
-    return Hashing.combineHashes(hashMethods(event.site()), (delivery ? 2 : 0) + (subtracts ? 1 : 0));
+    return Hashing.combineHashes(
+        hashMethods(event.site()), (delivery ? 2 : 0) + (subtracts ? 1 : 0));
   }
 
   private static long hashSite(Event event) {

@@ -1,6 +1,5 @@
 package io.raceproof.collector.example;
 
-import io.raceproof.protocol.witness.WriterSites;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
@@ -38,6 +37,7 @@ import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.event.ValueSummary;
 import io.raceproof.protocol.http.HttpBody;
 import io.raceproof.protocol.http.RecordedRequest;
+import io.raceproof.protocol.witness.WriterSites;
 import java.io.File;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
@@ -140,7 +140,8 @@ class ExampleServiceTest {
   void writerHasOneExampleForAllCallersAndOnlyItsOwnQueryListsIt() throws IOException {
     Trace page = startRequest("/price").read("price:1").store();
     startRequest("/evict").setRootEndpoint(1).access(AccessType.DELETE, "price:2").store();
-    Trace eviction = startRequest("/evict").setRootEndpoint(2).access(AccessType.DELETE, "price:3").store();
+    Trace eviction =
+        startRequest("/evict").setRootEndpoint(2).access(AccessType.DELETE, "price:3").store();
     startService();
 
     assertThat(findTraces("price:9")).containsExactly(page);

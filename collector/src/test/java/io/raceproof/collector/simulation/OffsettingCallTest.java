@@ -91,7 +91,10 @@ class OffsettingCallTest {
         .getLookupClient()
         .findOperations(
             OperationQuery.ofWriter(
-                eviction, /* byRoot= */ false, TraceBuilder.getResource("price:1"), eviction.position().startMicros()),
+                eviction,
+                /* byRoot= */ false,
+                TraceBuilder.getResource("price:1"),
+                eviction.position().startMicros()),
             eviction.position().endMicros() + 30 * SECOND,
             result);
     cluster.queue.runFor(2 * SECOND);

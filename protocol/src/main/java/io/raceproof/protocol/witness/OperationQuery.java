@@ -1,6 +1,5 @@
 package io.raceproof.protocol.witness;
 
-import java.util.stream.Stream;
 import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Completion;
@@ -14,6 +13,7 @@ import io.raceproof.protocol.http.RecordedRequest;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -114,7 +114,8 @@ public record OperationQuery(
    * Selects the writes since {@code fromMicros} by the {@link #hashWriter writer} of {@code
    * example}: those of {@code key} or, if that is null, all.
    */
-  public static OperationQuery ofWriter(Event example, boolean byRoot, @Nullable Resource key, long fromMicros) {
+  public static OperationQuery ofWriter(
+      Event example, boolean byRoot, @Nullable Resource key, long fromMicros) {
     return new OperationQuery(
         SERVICE_WRITES,
         hashService(example.origin().service())
@@ -124,7 +125,9 @@ public record OperationQuery(
         null);
   }
 
-  /** Hashes the service and the endpoint of {@code event}, and with {@code byRoot} that of its root. */
+  /**
+   * Hashes the service and the endpoint of {@code event}, and with {@code byRoot} that of its root.
+   */
   public static long hashWriter(Event event, boolean byRoot) {
     return Hashing.combineHashes(
         byRoot ? event.task().rootEndpointId() : 0,
@@ -217,7 +220,8 @@ public record OperationQuery(
     }
     if (emitterId == SERVICE_WRITES) {
       return matchesService(event.origin())
-          && Stream.of(false, true).anyMatch(byRoot -> ((hashWriter(event, byRoot) ^ targetHash) & WRITER_MASK) == 0)
+          && Stream.of(false, true)
+              .anyMatch(byRoot -> ((hashWriter(event, byRoot) ^ targetHash) & WRITER_MASK) == 0)
           && event.accesses().stream()
               .anyMatch(
                   access -> access.type().isWrite() && matchesKey(access.resource().hashKey()));

@@ -1,6 +1,5 @@
 package io.raceproof.replay.worker;
 
-import java.util.Collections;
 import io.raceproof.protocol.cluster.LaterCalls;
 import io.raceproof.protocol.cluster.OperationSource;
 import io.raceproof.protocol.cluster.ServiceLoss;
@@ -21,6 +20,7 @@ import io.raceproof.replay.plan.Events;
 import io.raceproof.replay.plan.OutsideCauses;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,7 +34,8 @@ import java.util.stream.Stream;
 
 /**
  * Searches the collectors' logs for the calls within {@code max_staleness} that name an id from the
- * reply to one of a candidate's outside calls, or the {@link EntityCalls entity} of several. Each search continues the previous one.
+ * reply to one of a candidate's outside calls, or the {@link EntityCalls entity} of several. Each
+ * search continues the previous one.
  */
 public record LaterCallSearch(
     OperationSource operations, Candidate candidate, Declarations declarations) {
@@ -55,7 +56,10 @@ public record LaterCallSearch(
                 call ->
                     LinkIds.findUnansweredRequest(call).isPresent()
                         || Events.findDependencyKind(call, declarations) == Dependency.Kind.EFFECT)
-            .filter(call -> !OutsideCauses.listReplyIds(call).isEmpty() || !entities.listEntityIds(call).isEmpty())
+            .filter(
+                call ->
+                    !OutsideCauses.listReplyIds(call).isEmpty()
+                        || !entities.listEntityIds(call).isEmpty())
             .toList();
     return calls.size() < 2 ? List.of() : calls.stream().limit(MAX_CALL_COUNT).toList();
   }
@@ -211,7 +215,8 @@ public record LaterCallSearch(
     for (String id : entityIds) {
       List<Event> effects = entities.listDuplicates(call, id);
       List<Event> found = new ArrayList<>();
-      truncated |= !addLaterCalls(Collections.max(effects, Events.BY_START), id, deadlineMicros, found);
+      truncated |=
+          !addLaterCalls(Collections.max(effects, Events.BY_START), id, deadlineMicros, found);
       routes.addAll(EntityCalls.selectRoutes(call, effects, found));
     }
     // A log may delete batches during the lookups.

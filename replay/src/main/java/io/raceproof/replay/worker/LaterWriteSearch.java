@@ -24,8 +24,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Searches the collectors' logs for the writes within {@code max_staleness} that may undo a
  * candidate's race. A result is a {@link LaterCalls} of one {@link PossibleRepair}, whose routes
- * are the fields that it has repaired, or an empty text for the whole key. It counts as a sibling, since it says nothing of an effect. Each search continues
- * the previous one.
+ * are the fields that it has repaired, or an empty text for the whole key. It counts as a sibling,
+ * since it says nothing of an effect. Each search continues the previous one.
  */
 public record LaterWriteSearch(
     OperationSource operations, Candidate candidate, Declarations declarations) {
@@ -111,8 +111,10 @@ public record LaterWriteSearch(
     Resource key = repair.namesRacedKey() ? repair.raced().key() : null;
     List<Event> found = new ArrayList<>();
     boolean truncated =
-        !OperationPages.readAllPages(operations, 
-            OperationQuery.ofWriter(repair.example().event(), repair.sharesEndpoint(), key, startMicros),
+        !OperationPages.readAllPages(
+            operations,
+            OperationQuery.ofWriter(
+                repair.example().event(), repair.sharesEndpoint(), key, startMicros),
             getDeadlineMicros(),
             found);
     Set<String> fields = new TreeSet<>(previous.routes());
@@ -132,7 +134,9 @@ public record LaterWriteSearch(
                 && previous.searchedMicros() <= operations.readLogRange().deletedThroughMicros());
     return missedBatches && fields.isEmpty()
         ? Optional.empty()
-        : Optional.of(new LaterCalls(id, id, List.copyOf(fields), searchedMicros, false, complete).asSibling());
+        : Optional.of(
+            new LaterCalls(id, id, List.copyOf(fields), searchedMicros, false, complete)
+                .asSibling());
   }
 
   private static long computeResultId(PossibleRepair repair) {

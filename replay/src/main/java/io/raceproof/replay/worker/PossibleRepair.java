@@ -21,7 +21,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /**
  * A request or consumer whose write may undo a race on a key, judged by its recorded example. A
@@ -106,18 +105,21 @@ record PossibleRepair(RacedKey raced, Write example, Kind kind) {
 
   /** Whether the race writes at the same endpoint, so that only the root tells the two apart. */
   boolean sharesEndpoint() {
-    return raced.writes().stream().anyMatch(write -> isSameWriter(write.event(), /* byRoot= */ false));
+    return raced.writes().stream()
+        .anyMatch(write -> isSameWriter(write.event(), /* byRoot= */ false));
   }
 
   /** A request to the race's own endpoint is ordinary work, whichever caller sends it. */
   private boolean isRaceItself() {
     return sharesEndpoint()
         && (!Events.isDelivery(getRoot(example))
-            || raced.writes().stream().anyMatch(write -> isSameWriter(write.event(), /* byRoot= */ true)));
+            || raced.writes().stream()
+                .anyMatch(write -> isSameWriter(write.event(), /* byRoot= */ true)));
   }
 
   boolean isSameWriter(Event event, boolean byRoot) {
-    return OperationQuery.hashWriter(event, byRoot) == OperationQuery.hashWriter(example.event(), byRoot);
+    return OperationQuery.hashWriter(event, byRoot)
+        == OperationQuery.hashWriter(example.event(), byRoot);
   }
 
   long getWriterId() {

@@ -13,7 +13,6 @@ import io.raceproof.protocol.finding.Certificate;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.Candidate;
-import io.raceproof.protocol.witness.OperationQuery;
 import io.raceproof.replay.plan.Events;
 import io.raceproof.replay.worker.RacedKey.Write;
 import io.raceproof.stores.api.StoreDrivers;
@@ -168,13 +167,20 @@ record RepairingWrites(
       List<RacedKey> keys, List<Resource> harmed, Certificate certificate, Certificate.Claim claim)
       throws IOException {
     List<Event> replayedWrites =
-        certificate.suspect().streamEvents().filter(event -> writesKey(event, claim.subject().name())).toList();
+        certificate
+            .suspect()
+            .streamEvents()
+            .filter(event -> writesKey(event, claim.subject().name()))
+            .toList();
     List<PossibleRepair> repairs = new ArrayList<>();
     for (RacedKey raced : keys) {
       if (harmed.stream().anyMatch(raced.key()::overlaps)) {
         PossibleRepair.listRepairs(raced, examples.fetchWriters(raced.key())).stream()
             .filter(repair -> repair.kind().undoesProof(claim.kind()))
-            .filter(repair -> replayedWrites.stream().noneMatch(write -> repair.isSameWriter(write, /* byRoot= */ true)))
+            .filter(
+                repair ->
+                    replayedWrites.stream()
+                        .noneMatch(write -> repair.isSameWriter(write, /* byRoot= */ true)))
             .forEach(repairs::add);
       }
     }

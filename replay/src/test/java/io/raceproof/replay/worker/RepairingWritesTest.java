@@ -313,7 +313,13 @@ class RepairingWritesTest implements CollectorDirectory, ExampleSource {
                     access.resource().store(),
                     KeyTemplate.ofKey(access.resource().key(), word -> false),
                     2))
-        .map(site -> new Example(job ? site : WriterSites.createSite(site.id(), site.store(), site.keys()), trace.traceId(), 0, 0));
+        .map(
+            site ->
+                new Example(
+                    job ? site : WriterSites.createSite(site.id(), site.store(), site.keys()),
+                    trace.traceId(),
+                    0,
+                    0));
   }
 
   @Override

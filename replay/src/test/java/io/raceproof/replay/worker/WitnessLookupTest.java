@@ -23,23 +23,12 @@ import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.finding.Assessment;
-import io.raceproof.protocol.finding.Certificate;
-import io.raceproof.protocol.finding.Diagnosis;
-import io.raceproof.protocol.finding.Evidence;
-import io.raceproof.protocol.finding.Harm;
-import io.raceproof.protocol.finding.Outcome;
-import io.raceproof.protocol.finding.OutcomeKey;
 import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.ProofKind;
-import io.raceproof.protocol.finding.ScheduleStep.Mark;
-import io.raceproof.protocol.finding.Severity;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.http.HttpBody;
 import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.protocol.http.RecordedResponse;
-import io.raceproof.protocol.run.Run;
-import io.raceproof.protocol.run.RunStep;
-import io.raceproof.protocol.run.StoreState;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.OperationQuery;
 import io.raceproof.protocol.witness.Witness;
@@ -515,11 +504,16 @@ class WitnessLookupTest {
   }
 
   private Proof createProof() {
-    return WitnessedProofs.createProof(createDeclarations(), charges, ProofKind.DUPLICATE_EFFECT, null);
+    return WitnessedProofs.createProof(
+        createDeclarations(), charges, ProofKind.DUPLICATE_EFFECT, null);
   }
 
   private static TraceBuilder createCharge(long traceId, String chargeId) {
     return new TraceBuilder(traceId, 0, 900)
-        .addCall(100, 200, "/v1/charges?order=shop-71&amount=2500", "{\"id\":\"" + chargeId + "\",\"status\":\"paid\"}");
+        .addCall(
+            100,
+            200,
+            "/v1/charges?order=shop-71&amount=2500",
+            "{\"id\":\"" + chargeId + "\",\"status\":\"paid\"}");
   }
 }

@@ -1,6 +1,5 @@
 package io.raceproof.server.node;
 
-import io.raceproof.replay.worker.WriterCache;
 import io.raceproof.collector.Collector;
 import io.raceproof.collector.CollectorOptions;
 import io.raceproof.collector.DataPort;
@@ -31,6 +30,7 @@ import io.raceproof.replay.worker.LaterCallSearch;
 import io.raceproof.replay.worker.LaterWriteSearch;
 import io.raceproof.replay.worker.SandboxOptions;
 import io.raceproof.replay.worker.SandboxWorker;
+import io.raceproof.replay.worker.WriterCache;
 import io.raceproof.server.api.ApiServer;
 import io.raceproof.server.config.ConfigurationSource;
 import io.raceproof.server.rpc.CollectorClient;

@@ -23,7 +23,8 @@ import org.junit.jupiter.api.Test;
  */
 class OutsideWorkIT extends SqlFixFixture {
   private static final List<String> HAND_OFFS =
-      List.of("list", "queue", "map", "set", "timer", "logged", "notify", "trigger", "socket", "file");
+      List.of(
+          "list", "queue", "map", "set", "timer", "logged", "notify", "trigger", "socket", "file");
   private static final List<String> TWINS =
       List.of("list-fixed", "notify-fixed", "logged-fixed", "local", "pool", "cache");
   private static final String ROUTINES =
