@@ -37,8 +37,9 @@ public final class IssueOrderScenarios {
     IssueOrderScenarios service =
         new IssueOrderScenarios(Integer.parseInt(arguments[0]), arguments[1]);
     service.execute("SELECT 1");
-    Executors.newSingleThreadScheduledExecutor()
-        .scheduleWithFixedDelay(service::relayRows, 0, 500, TimeUnit.MILLISECONDS);
+    var unused =
+        Executors.newSingleThreadScheduledExecutor()
+            .scheduleWithFixedDelay(service::relayRows, 0, 500, TimeUnit.MILLISECONDS);
     ScenarioServer.startServer(
         service.port, (scenario, key) -> service.runScenario(scenario, key.split(":", -1)[1]));
   }
