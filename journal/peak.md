@@ -223,3 +223,21 @@ Its 24 slots on 32 cores reported only 6 of 24 bugs within nine minutes. The ove
 3. Do a zone's loss and its return still cause sampling?
 
 As in the third peak, 420 live processes and generated traffic suffice, for a third of a full run's cost.
+
+### Answers
+
+The run had 1,700 live checkouts/s in 5.6 million events/s, and took 96 core-hours. It ended two minutes after the third wave of bugs. [Where the time goes](where-time-goes.md#after-the-leaders-fixes) has its table.
+
+1. **Yes.** Half of the bugs were leased 4.3 s after their harm, and the leader's machine was two thirds idle. About 30 of the 72 slots ran while proofs did, because harmless jobs leave those their cores.
+2. **25 of 26 were reproduced, and 16 reported, after a median of 94 s.** One took 341 s, and one was pending at the end. No report was false. Three of the nine anomalies are expected. The others had four causes:
+
+   | Bugs | Cause |
+   |---|---|
+   | 3 | [A shared counter had a reader for each caller](bugs/counter-has-a-reader-per-caller.md) |
+   | 1 | [An omitted `EXPIRE` looked like a missing acknowledgement](bugs/omitted-expire-looks-unacknowledged.md) |
+   | 1 | The leader's search for refunds fell behind the logs' retention. Its one thread waited for a lookup in all three stack samples |
+   | 1 | A payment that raced with its cancellation had no proof. Not examined |
+
+3. **No.** A zone with the leader and 12 collectors was cut off for 90 s. No window was incomplete, and no event was sampled out or dropped. It held no emitter.
+
+Exporting the anomalies' bundles before the machines were returned made each cause a replay of one minute on one machine.

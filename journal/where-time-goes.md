@@ -2,6 +2,33 @@
 
 The main job is to turn a bug's first harm into a report. [`bin/scale timeline`](../docs/fleet.md#where-the-time-goes) prints the figures.
 
+## After the leader's fixes
+
+[This run](peak.md#the-leader-and-the-sandboxes-after-their-fixes) had the real numbers of services, emitters, collectors and workers, but a sixteenth of the live checkouts. `bin/scale timeline` covers its 320 healthy seconds, with 18 bugs.
+
+| Seconds from the first harm | Half | 90% | Last |
+|---|---|---|---|
+| Witness found | 2.3 | 3.4 | 3.8 |
+| Accepted by the leader | 2.6 | 4.2 | 6.2 |
+| Leased | 4.3 | 85 | 98 |
+| Harmful schedule found | 27 | 200 | 235 |
+| Reported | 223 | Never | Never |
+
+| % of the cores | User | Kernel and interrupts | Stolen | Idle |
+|---|---|---|---|---|
+| Collectors | 18 | 13 | 2 | 66 |
+| Controllers | 13 | 12 | 1 | 74 |
+| Sandbox workers | 42 | 13 | 2 | 43 |
+
+| Slot-seconds | Replays | Starts | Search | Proof | Minimization |
+|---|---|---|---|---|---|
+| Reproduced, with an anomaly in production | 38 | 382 | 1,098 | 1,299 | 612 |
+| Reproduced, a near miss | 32 | 292 | 806 | 451 | 389 |
+| Refuted | 1,444 | 639 | 2,872 | | |
+| Unfinished | 21 | 482 | 1,590 | 611 | |
+
+**Why the last were last.** The time is now inside the jobs, which are serial, on workers that are 43% idle. Two stale cache fills waited 85 and 98 s for a lease. The validations of oversells and double charges took up to 178 s, and 7 bugs ended as anomalies.
+
 ## The fourth peak
 
 [This run](../docs/performance.md#the-peak) is the first with healthy collectors. The third peak, on `16e159c7`, is beside it: [its leader collapsed](leader-overload.md), and a model tester measured it. Ten bugs and their twins began to race at once in each.

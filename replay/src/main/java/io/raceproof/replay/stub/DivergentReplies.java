@@ -42,6 +42,9 @@ public record DivergentReplies(ReplayPlan plan, RunResult result) {
   private static final Pattern CASE_CHANGE = Pattern.compile("[a-z][A-Z]|[A-Z][a-z]");
   private static final int MIN_CASE_CHANGE_COUNT = 4;
 
+  /** Any unrelated flag of a request has one of these values. */
+  private static final Set<String> BOOLEANS = Set.of("true", "false");
+
   /** Returns the route of such a stub. */
   public Optional<String> findRoute() {
     return streamDivergentCalls().map(Events::describeRoute).findFirst();
@@ -126,7 +129,8 @@ public record DivergentReplies(ReplayPlan plan, RunResult result) {
     Map<String, String> secondRequest = HttpFields.parseRequest(second);
     Set<String> firstWords = Tokens.collectWords(firstRequest.values().stream());
     Set<String> secondWords = Tokens.collectWords(secondRequest.values().stream());
-    Predicate<String> isEcho = word -> firstWords.contains(word) != secondWords.contains(word);
+    Predicate<String> isEcho =
+        word -> !BOOLEANS.contains(word) && firstWords.contains(word) != secondWords.contains(word);
     Map<String, String> firstFields = ResponseShapes.describeResponse(first);
     Map<String, String> secondFields = ResponseShapes.describeResponse(second);
     return ResponseShapes.getStatus(first) == ResponseShapes.getStatus(second)
@@ -138,6 +142,7 @@ public record DivergentReplies(ReplayPlan plan, RunResult result) {
                   String other = secondFields.getOrDefault(name, "");
                   boolean echoesField =
                       firstRequest.keySet().stream()
+                          .filter(field -> findLastWord(field).equals(findLastWord(name)))
                           .anyMatch(
                               field ->
                                   value.equals(firstRequest.get(field))
@@ -145,6 +150,11 @@ public record DivergentReplies(ReplayPlan plan, RunResult result) {
                   return (echoesField || listWords(value, isEcho).equals(listWords(other, isEcho)))
                       && !takeDifferentBranches(value, other);
                 });
+  }
+
+  /** A query parameter and a body's field have other prefixes. */
+  private static Optional<String> findLastWord(String fieldName) {
+    return Tokens.streamWords(fieldName).reduce((earlier, later) -> later);
   }
 
   private static List<String> listWords(String value, Predicate<String> isEcho) {

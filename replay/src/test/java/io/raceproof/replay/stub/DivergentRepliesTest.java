@@ -73,8 +73,8 @@ class DivergentRepliesTest {
       String firstReply, String secondReply, List<Comparison> comparisons) {
     ReplayPlan plan =
         TraceBuilder.planPair(
-            createRequest(1, "user=ann&tags=gift+bulky", firstReply),
-            createRequest(2, "user=bob&tags=bulky+gift+gift", secondReply),
+            createRequest(1, "user=ann&wrapped=true&tags=gift+bulky", firstReply),
+            createRequest(2, "user=bob&wrapped=false&tags=bulky+gift+gift", secondReply),
             Declarations.NONE);
     Run serial = TraceBuilder.createSerialRun(plan);
     List<RunStep> steps =

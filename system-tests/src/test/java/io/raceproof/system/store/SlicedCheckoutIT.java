@@ -132,7 +132,8 @@ class SlicedCheckoutIT extends ServiceFixture {
   @Test
   void provesARaceInLockstepWithUncertainClocks() throws IOException {
     Path configuration = startShop(catalog -> {});
-    raceUntil("lost", 30, 30, 70);
+    // Equal writes would commute, and leave no order of the run in doubt.
+    raceUntil("lost", 30, 20, 80);
     awaitWhileRunning().until(() -> listKeys(saveFindings(), "confirmed").contains("lost"));
     Candidate recorded = BundleFile.readBundle(exportReport("lost", configuration)).candidate();
 
