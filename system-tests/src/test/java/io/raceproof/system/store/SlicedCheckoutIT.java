@@ -137,8 +137,10 @@ class SlicedCheckoutIT extends ServiceFixture {
     awaitWhileRunning().until(() -> listKeys(saveFindings(), "confirmed").contains("lost"));
     Candidate recorded = BundleFile.readBundle(exportReport("lost", configuration)).candidate();
 
+    // With this lead, neither request can have started after a call of the other.
     Verdict verdict =
-        UncertainClocks.proveCandidate(recorded, recorded.witness().anomaly(), configuration);
+        new UncertainClocks(Duration.ofSeconds(1), Duration.ofSeconds(5))
+            .proveCandidate(recorded, recorded.witness().anomaly(), configuration);
 
     assertThat(verdict)
         .isInstanceOfSatisfying(

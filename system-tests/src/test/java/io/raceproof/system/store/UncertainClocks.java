@@ -2,6 +2,7 @@ package io.raceproof.system.store;
 
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Origin;
+import io.raceproof.protocol.event.Position;
 import io.raceproof.protocol.event.TaskState;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.finding.Verdict;
@@ -16,19 +17,19 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Replays a candidate as if each trace came from a host whose clock is uncertain by ten minutes.
+ * Replays a candidate as if each trace came from a host with an uncertain clock.
+ *
+ * @param lead how much earlier each trace has started than its first event
  */
-final class UncertainClocks {
-  private static final int UNCERTAINTY_MICROS = 600_000_000;
-
-  private UncertainClocks() {}
-
-  static Verdict proveCandidate(Candidate recorded, Anomaly anomaly, Path configuration)
+record UncertainClocks(Duration uncertainty, Duration lead) {
+  Verdict proveCandidate(Candidate recorded, Anomaly anomaly, Path configuration)
       throws IOException {
     Path root = Path.of(System.getProperty("raceproof.root"));
     Path agentJar = root.resolve("agent/target/raceproof-agent.jar");
@@ -51,7 +52,7 @@ final class UncertainClocks {
     }
   }
 
-  private static Candidate createUncertainCandidate(Candidate recorded, Anomaly anomaly) {
+  private Candidate createUncertainCandidate(Candidate recorded, Anomaly anomaly) {
     Witness witness = recorded.witness();
     return new Candidate(
         new Witness(
@@ -64,11 +65,11 @@ final class UncertainClocks {
             witness.relatedTraceIds(),
             witness.startMicros(),
             witness.endMicros()),
-        recorded.traces().stream().map(UncertainClocks::moveToUncertainHost).toList(),
+        recorded.traces().stream().map(this::moveToUncertainHost).toList(),
         List.of());
   }
 
-  private static Trace moveToUncertainHost(Trace trace) {
+  private Trace moveToUncertainHost(Trace trace) {
     return new Trace(
         trace.traceId(),
         trace.events().stream()
@@ -82,15 +83,24 @@ final class UncertainClocks {
                             event.origin().instanceId() + "-" + Long.toHexString(trace.traceId()),
                             event.origin().buildDigest()),
                         event.site(),
-                        event.position(),
+                        addLead(event.position()),
                         new TaskState(
                             event.task().rootEndpointId(),
                             event.task().detached(),
                             event.task().lockDigest(),
-                            UNCERTAINTY_MICROS),
+                            Math.toIntExact(TimeUnit.MICROSECONDS.convert(uncertainty))),
                         event.operation(),
                         event.accesses(),
                         event.messages()))
             .toList());
+  }
+
+  private Position addLead(Position position) {
+    return new Position(
+        position.traceId(),
+        position.label(),
+        position.traceStartMicros() - TimeUnit.MICROSECONDS.convert(lead),
+        position.startMicros(),
+        position.endMicros());
   }
 }

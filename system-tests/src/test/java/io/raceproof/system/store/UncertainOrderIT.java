@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -52,7 +53,9 @@ class UncertainOrderIT extends VerdictFixture {
     Candidate recorded = BundleFile.readBundle(bundle).candidate();
 
     for (Anomaly anomaly : List.of(recorded.witness().anomaly(), Anomaly.NONE)) {
-      Verdict verdict = UncertainClocks.proveCandidate(recorded, anomaly, configuration);
+      Verdict verdict =
+          new UncertainClocks(Duration.ofMinutes(10), Duration.ZERO)
+              .proveCandidate(recorded, anomaly, configuration);
 
       assertThat(verdict).as("%s", anomaly).isInstanceOf(Verdict.Inconclusive.class);
       assertThat(verdict.describeReason()).contains("whether the requests overlapped");
