@@ -145,7 +145,11 @@ class SlicedCheckoutIT extends ServiceFixture {
     assertThat(verdict)
         .isInstanceOfSatisfying(
             Verdict.Reproduced.class,
-            reproduced -> assertThat(reproduced.proof().evidence()).isEqualTo(Evidence.OBSERVED));
+            reproduced -> {
+              assertThat(reproduced.proof().evidence()).isEqualTo(Evidence.OBSERVED);
+              // A doubt in the slice would start all services, which have no stubs.
+              assertThat(reproduced.proof().listServices()).doesNotContain("turns");
+            });
   }
 
   /** The race's own traces lack the read, which a fresh process of the sibling makes. */
