@@ -76,6 +76,7 @@ Each entry records one design decision or measurement: the problem, the options 
 - [Anomalies and decisions](decisions.md)
 - [What a report rests on, and who has been told](report-state.md)
 - [An overloaded leader](leader-overload.md)
+- [A leader on one core](leader-throughput.md)
 - [The identity of a cluster's history](cluster-history.md)
 
 ## Sandbox and replay

@@ -5,8 +5,8 @@ The table has the bugs that were known at `16e159c7`, and all that were found in
 
 | State | Meaning | Rows |
 |---|---|---|
-| Fixed | The named test guards the fix | 196 |
-| Open | The named test or case is expected to fail, and a named command has shown the bug. A bug that is partly fixed is open, with what remains | 243 |
+| Fixed | The named test guards the fix | 197 |
+| Open | The named test or case is expected to fail, and a named command has shown the bug. A bug that is partly fixed is open, with what remains | 242 |
 | No possible fix | A journal entry shows that | 0 |
 | Scope | A [limit](../docs/limits.md) that breaks no promise | 11 |
 
@@ -138,7 +138,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | T9 | A lost write among 15 hops in three processes is sliced and reproduced, but stays an anomaly | Open | `bin/fleet verify --services 15 --depth 15 --processes 3 --flows stock/write-back` | |
 | T10 | A replay takes minutes if its requests retry the `INSERT` of a lock row | Open | `open/row-lock` | |
 | T11 | A race in a request that appends to a list without a consumer is queued 5 s later | Scope | None | Within the promised five minutes |
-| T12 | Verdicts and `status` wait while the leader writes a snapshot | Open | None | |
+| T12 | Verdicts and `status` wait while the leader writes a snapshot | Open | None | [leader-state-and-snapshots](bugs/leader-state-and-snapshots.md). The signatures no longer block them (`StateDeterminismTest`). The reports still do |
 | T13 | A preview cannot be exported, and needs another occurrence if its worker dies | Open | `ReportPreviewTest` (`unminimized-preview`) | [report-without-a-bundle](bugs/report-without-a-bundle.md). The job is now repeated on the new build. A preview still cannot be exported |
 | T14 | After an upgrade from `3e4ec1ee`, 2 of 85 queued signatures stayed `pending` for five minutes | Open | None | |
 | U1 | About half of all real races are only anomalies | Open | `open/undecided/`, `open/stale-answers` | |
@@ -227,8 +227,8 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | peak-4 | Emitters try a lost zone's collectors in turn, and are late for a minute | Fixed | `ZoneTest`, `CollectorRotationTest`, `SocketTransportTest` | [emitters-walked](bugs/emitters-walked-through-a-lost-zone.md) |
 | peak-5 | A collector that died long ago blocks replays at the next failure | Fixed | `ReplacedCollectorTest` | [replaced-collector](bugs/replaced-collector-blocked-replays.md) |
 | peak-6 | A replay that starts 32 processes can fail in a sort | Fixed | None | [sort-by-a-changing-key](bugs/sort-by-a-changing-key.md) |
-| peak-7 | A leader with one core admits 10 candidates per second, and bugs wait minutes | Open | `bin/scale` | Anomalies now have their own quota and retries ([anomaly-waited](bugs/anomaly-waited-behind-harmless-retries.md), `LeaderLoadTest`). The rate remains |
-| peak-8 | After a short stall, a saturated leader spends 90 s on TLS handshakes | Open | `bin/scale` | [The fourth peak](peak.md#the-fourth-peak) |
+| peak-7 | A leader with one core admits 10 candidates per second, and bugs wait minutes | Open | `bin/bench leader` | [leader-admitted-too-few](bugs/leader-admitted-too-few.md). With stand-ins, one core gives 78 verdicts per second, and a bug waits under 2 s (`LeaderLoadTest`). A run at full size remains |
+| peak-8 | After a short stall, a saturated leader spends 90 s on TLS handshakes | Open | `bin/scale` | [handshake-storm](bugs/handshake-storm.md). Set-ups and handshakes are bounded (`ConnectionSetupTest`, `HandshakeQueueTest`). A stall at full size remains to be tried |
 | peak-9 | A zone's loss and its return make the fleet sample on idle collectors | Fixed | `AnalysisLagTest`, `AnalysisCostTest` | [catch-up-taken-for-overload](bugs/catch-up-taken-for-overload.md) |
 | peak-10 | On many machines, a real race's proof is not witnessed | Fixed | `WitnessGateTest`, `OperationOrderTest` | [shared-cache-miss-unwitnesses-a-proof](bugs/shared-cache-miss-unwitnesses-a-proof.md) |
 | leader-1 | peak-1 on one machine | Fixed | `LeaderLoadTest`, `SlowLeaderTest`, `HeartbeatTimeoutTest` | [leader-collapse](bugs/leader-collapse.md) |
@@ -351,7 +351,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | ui-4 | A fixed, undecided anomaly is listed as a fixed report | Fixed | `AnomalyTest` | [web-ui-shows-something-else](bugs/web-ui-shows-something-else.md) |
 | ui-5 | Lists show old rows under a current header | Fixed | `WebUiIT` | [web-ui-shows-something-else](bugs/web-ui-shows-something-else.md) |
 | ui-6 | A decision applies after its page has shown status 503 | Fixed | None; only the page's text changed | No entry. The page now says that it may still apply |
-| ui-7 | Coverage forgets decided seconds after the leader's loss | Open | None | [web-ui-shows-something-else](bugs/web-ui-shows-something-else.md). The chart no longer calls them undecided |
+| ui-7 | Coverage forgets decided seconds after the leader's loss | Fixed | `LeaderLoadTest.decidedSecondsOutlastTheirLeader` | [leader-state-and-snapshots](bugs/leader-state-and-snapshots.md) |
 | ui-8 | The question about a refunded double charge does not name the refund | Fixed | `DecisionSectionTest` | [web-ui-shows-something-else](bugs/web-ui-shows-something-else.md) |
 | ui-9 | The error for the reader's token advises that same token | Fixed | None; only the page's text changed | No entry |
 | ui-10 | The table of outcomes is cut off at 1280 px | Fixed | `WebUiIT` | [web-ui-shows-something-else](bugs/web-ui-shows-something-else.md) |
@@ -416,7 +416,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | fixes-11 | Past 32 callers on a key pattern, a harm between two particular busy sites may be missed | Open | None | [hot-row](hot-row.md) |
 | fixes-12 | On saturated cores, a row with 400 callers at 5,000 accesses/s makes the fleet sample for a minute, as does one collector whose analysis lacks capacity | Open | `cases/limits/run.py hot-row --set caller_count=400 --set delay_millis=30` | [hot-row](hot-row.md) |
 | fixes-13 | With one corrupt copy and the other holder absent for over two minutes, a batch's races are `incomplete` | Open | None | [unbounded-log-pins](bugs/unbounded-log-pins.md) |
-| fixes-14 | A loaded leader on a shared CPU keeps its role, and with a quarter of a core `status` takes over 10 s | Open | None | [leader-overload](leader-overload.md) |
+| fixes-14 | A loaded leader on a shared CPU keeps its role, and with a quarter of a core `status` takes over 10 s | Open | None | [leader-state-and-snapshots](bugs/leader-state-and-snapshots.md). It hands over to a follower with twice its CPU (`TransferPolicyTest`). `status` is still slow if no follower has more |
 | fixes-15 | The replay queue follows only the leader's free disk space, and kept candidates and proofs follow none | Open | None | [candidates-fill-the-disk](bugs/candidates-fill-the-disk.md) |
 | fixes-16 | Two cluster histories that both began on a release up to `16e159c7` cannot be told apart | Open | None | [cluster-history](cluster-history.md) |
 | fixes-17 | A command without a `revision` can apply late if a proxy holds it | Open | None | [repeated-command](bugs/repeated-command.md) |
@@ -455,7 +455,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | variations-3 | Probes fail on ids that are words, and a proxy makes each word of a path an id | Fixed | `CorpusVariationIT` | [word-ids-in-probes](bugs/word-ids-in-probes.md) |
 | variations-4 | A double use is only an anomaly if its row's id is decoded from a word of the request | Open | `corpus/verify --set 8 --flows bankreturn --vary word-ids` | [irrelevant-changes](irrelevant-changes.md) |
 | check-12 | A double charge is only an anomaly if its replies share a merchant's id | Fixed | `ThirdPartyRepeatTest`, `finds/slices/merchant-id` | [shared-id-is-one-receipt](bugs/shared-id-is-one-receipt.md) |
-| check-13 | No test covers the choice of the leader's bulk queues, `CpuSaturation`, or the analysis backlog's bound in seconds | Open | None | [review-of-controller-tests](review-of-controller-tests.md) |
+| check-13 | No test covers the choice of the leader's bulk queues, `CpuSaturation`, or the analysis backlog's bound in seconds | Open | None | [review-of-controller-tests](review-of-controller-tests.md). `BulkRoutesTest` and `CpuMeasurementTest` cover the first two. The bound in seconds remains |
 | check-14 | A reader's probe that gets no response gives a false report | Fixed | `ProbeRunnerTest` | [unanswered-probe](bugs/unanswered-probe.md) |
 | check-15 | A run may end while a process opens its first store connection | Open | None | [unanswered-probe](bugs/unanswered-probe.md) |
 | check-16 | A real bug, `artworkreferences`, was refuted in one of two runs | Fixed | `AmbiguousCountersTest` | [ambiguous-counter-seed](bugs/ambiguous-counter-seed.md). The cause of that run is inferred |

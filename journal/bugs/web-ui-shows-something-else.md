@@ -13,5 +13,5 @@
   | The rerun command needed the cluster | `export && replay` | The replay also runs after a failed export |
 
 - **Cost:** An open list asks for its page every 5 s, instead of for the coverage page.
-- **Still open:** A new leader knows only the last seconds of coverage. The chart now starts there, instead of calling earlier seconds undecided. The Accepted tab counts findings, so it omits one that still has an undecided outcome.
+- **Still open:** The Accepted tab counts findings, so it omits one that still has an undecided outcome.
 - **Tests:** `WebUiIT`, `DecisionSectionTest`, `AnomalyTest.fixedAnomalyIsNotListedAmongTheReports`.
