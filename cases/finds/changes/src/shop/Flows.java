@@ -41,7 +41,8 @@ abstract class ChargeFlow extends NamedFlow {
           return CONFLICT;
         }
         delayWrite();
-        postJson(GATEWAY_URL + getChargePath(), formatJson("invoice", name + ":" + id, "amount", 70));
+        postJson(
+            GATEWAY_URL + getChargePath(), formatJson("invoice", name + ":" + id, "amount", 70));
         redis.set(toKey("invoice", id), "paid");
       }
     }
@@ -91,8 +92,15 @@ final class EchoFlag extends NamedFlow {
     String reply =
         postJson(
             GATEWAY_URL + "/v1/claims",
-            formatJson("item", name + ":" + id, "user", getText(body, "user"),
-                "gift", Boolean.valueOf(getText(body, "gift")), "express", Boolean.valueOf(getText(body, "express"))));
+            formatJson(
+                "item",
+                name + ":" + id,
+                "user",
+                getText(body, "user"),
+                "gift",
+                Boolean.valueOf(getText(body, "gift")),
+                "express",
+                Boolean.valueOf(getText(body, "express"))));
     redis.set(toKey("order", getText(body, "order")), reply);
     return new Response(202, "{\"ok\":true}");
   }
@@ -130,7 +138,9 @@ final class AuditEvent extends NamedFlow {
     }
     delayWrite();
     long balance = redis.decrBy(toKey("wallet", id), getNumber(body, "amount"));
-    postJson(GATEWAY_URL + "/v1/events", formatJson("wallet", id, "amount", getNumber(body, "amount"), "balance_after", balance));
+    postJson(
+        GATEWAY_URL + "/v1/events",
+        formatJson("wallet", id, "amount", getNumber(body, "amount"), "balance_after", balance));
     return OK;
   }
 }
@@ -150,7 +160,9 @@ final class WatchAbort extends NamedFlow {
     Transaction transaction = redis.multi();
     transaction.set(key, String.valueOf(balance - getNumber(body, "amount")));
     List<Object> results = transaction.exec();
-    return results == null || results.isEmpty() ? new Response(400, "{\"error\":\"try again\"}") : OK;
+    return results == null || results.isEmpty()
+        ? new Response(400, "{\"error\":\"try again\"}")
+        : OK;
   }
 }
 
@@ -186,17 +198,21 @@ final class AsyncViews extends NamedFlow {
       redis.set(key, "10");
       return OK;
     }
-    EXECUTOR.submit(() -> {
-      simulateWork();
-      try (Jedis connection = Server.POOL.getResource()) {
-        return connection.incr(key);
-      }
-    });
+    EXECUTOR.submit(
+        () -> {
+          simulateWork();
+          try (Jedis connection = Server.POOL.getResource()) {
+            return connection.incr(key);
+          }
+        });
     return createResponse("views", Long.parseLong(redis.get(key)));
   }
 }
 
-/** Correct: a spend is added in the background, and the receipt stores the total that precedes it or includes it. */
+/**
+ * Correct: a spend is added in the background, and the receipt stores the total that precedes it or
+ * includes it.
+ */
 final class AsyncTotal extends NamedFlow {
   @Override
   Response handleRequest(Jedis redis, String id, String action, String body) throws Exception {
@@ -205,12 +221,13 @@ final class AsyncTotal extends NamedFlow {
       return OK;
     }
     String user = getText(body, "user");
-    EXECUTOR.submit(() -> {
-      simulateWork();
-      try (Jedis connection = Server.POOL.getResource()) {
-        return connection.sadd(key, user);
-      }
-    });
+    EXECUTOR.submit(
+        () -> {
+          simulateWork();
+          try (Jedis connection = Server.POOL.getResource()) {
+            return connection.sadd(key, user);
+          }
+        });
     long viewerCount = redis.scard(key);
     redis.set(toKey("badge", id), String.valueOf(viewerCount), SetParams.setParams().ex(3600));
     return OK;
@@ -227,7 +244,9 @@ final class WordPath extends NamedFlow {
       case "order" -> {
         long balance = Long.parseLong(redis.get(key));
         delayWrite();
-        postJson(System.getenv("LEDGER_URL") + "/wordpath/" + id + "/store", formatJson("balance", balance - getNumber(body, "amount")));
+        postJson(
+            System.getenv("LEDGER_URL") + "/wordpath/" + id + "/store",
+            formatJson("balance", balance - getNumber(body, "amount")));
       }
       default -> redis.set(key, getText(body, "balance"));
     }
@@ -279,7 +298,10 @@ final class WordRepair extends NamedFlow {
   }
 }
 
-/** Correct: a debit in PostgreSQL under a guard. The request that loses the conflict changes nothing and gets status 400. */
+/**
+ * Correct: a debit in PostgreSQL under a guard. The request that loses the conflict changes nothing
+ * and gets status 400.
+ */
 abstract class SqlDebit extends NamedFlow {
   boolean tryLock(java.sql.Statement statement, String id) throws java.sql.SQLException {
     return true;
@@ -303,11 +325,14 @@ abstract class SqlDebit extends NamedFlow {
       }
       try {
         if (tryLock(statement, id)) {
-          var rows = statement.executeQuery("select balance from " + name + " where id = " + id + getLockClause());
+          var rows =
+              statement.executeQuery(
+                  "select balance from " + name + " where id = " + id + getLockClause());
           if (rows.next()) {
             long balance = rows.getLong(1) - getNumber(body, "amount");
             delayWrite();
-            statement.executeUpdate("update " + name + " set balance = " + balance + " where id = " + id);
+            statement.executeUpdate(
+                "update " + name + " set balance = " + balance + " where id = " + id);
             connection.commit();
             return OK;
           }

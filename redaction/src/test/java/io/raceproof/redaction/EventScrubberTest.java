@@ -21,6 +21,7 @@ import io.raceproof.protocol.event.TaskState;
 import io.raceproof.protocol.event.ValueSummary;
 import io.raceproof.stores.sql.model.SqlResult;
 import io.raceproof.stores.sql.model.SqlValue;
+import io.raceproof.testsupport.KnownBug;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Function;
@@ -52,6 +53,17 @@ class EventScrubberTest {
     assertThat(scrubber.scrubEvent(insert).accesses())
         .map(access -> access.resource().key())
         .containsExactly("logins:id=Aa1BbC2dEe3FgH4i", "logins:user_id=7");
+  }
+
+  @Test
+  @KnownBug("short-secret")
+  void replacesASecretOfThreeDigitsOrFiveLetters() {
+    assertThat(List.of("482", "otter"))
+        .allSatisfy(
+            secret ->
+                assertThat(
+                        scrubWord(secret, Bytes.ofUtf8("{\"hint\":\"" + secret + "\"}")).toUtf8())
+                    .doesNotContain(secret));
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.raceproof.protocol.json.Json;
+import io.raceproof.testsupport.KnownBug;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -59,6 +60,16 @@ class RedactorTest {
     assertThat(redactor.redactText(redacted))
         .as("the token passes the Luhn check")
         .isNotEqualTo(redacted);
+  }
+
+  @Test
+  @KnownBug("partly-redacted-key")
+  void givesTwoEntriesOneKeyIfOnlyOneHasTheNameOfItsPart() {
+    Redactor naming = redactor.createForEntry();
+    naming.redactText("{\"lastName\":\"Okonkwo\"}");
+
+    assertThat(naming.redactText("customer:Okonkwo"))
+        .isEqualTo(redactor.createForEntry().redactText("customer:Okonkwo"));
   }
 
   @ParameterizedTest

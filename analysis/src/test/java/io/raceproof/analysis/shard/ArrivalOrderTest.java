@@ -11,6 +11,7 @@ import io.raceproof.protocol.event.ValueSummary;
 import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.Signature;
 import io.raceproof.protocol.witness.Witness;
+import io.raceproof.testsupport.KnownBug;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -62,6 +63,25 @@ class ArrivalOrderTest {
   @MethodSource("listSeeds")
   void anyArrivalOrderKeepsEveryClassOfTheReference(long seed) {
     assertKeepsEveryClass(seed, MAX_DELAY_MILLIS);
+  }
+
+  @Test
+  @KnownBug("small-heap")
+  void lateAccessMeetsItsPartnerInAHeapThatCannotHoldTheRetention() {
+    AccessHistory small = new AccessHistory(4 << 20);
+    Request slow = small.startRequest(KEY, 0);
+    slow.addRead(10, 10);
+    slow.addWrite(50, 9);
+    Request fast = small.startRequest(KEY, 0);
+    fast.addRead(11, 10);
+    fast.addWrite(40, 9);
+    for (long millis = 100; millis < 70_000; millis++) {
+      small.startRequest(KEY + millis, millis).addWrite(millis, 1);
+    }
+
+    small.runShardWithDelays(access -> access.position().traceId() == slow.traceId ? 70_000 : 0);
+
+    assertThat(small.witnesses).anyMatch(witness -> witness.keyHash() == KEY);
   }
 
   @ParameterizedTest

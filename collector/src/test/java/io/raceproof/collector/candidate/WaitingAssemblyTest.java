@@ -92,6 +92,20 @@ class WaitingAssemblyTest implements Scheduler, Lookups, Worker, CandidateSink {
   }
 
   @Test
+  @KnownBug("unknown-consumer")
+  void laggingConsumerThatHasNeverHadAMessageIsAwaitedOrAnOmission() {
+
+    addPublishingAssembly(1, Protocol.KAFKA, "orders");
+    runFor(20 * SECOND);
+    addDelivery("worker");
+
+    runFor(60 * SECOND);
+
+    assertThat(getStoredCandidate())
+        .matches(candidate -> candidate.traces().size() == 2 || !candidate.omissions().isEmpty());
+  }
+
+  @Test
   void onlyTheFirstOfferOfAStaleCheckIsSentBeforeItsBatchIsDue() {
     CandidatePipeline pipeline =
         new CandidatePipeline(

@@ -12,6 +12,7 @@ import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.MessageLink;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.witness.Candidate;
+import io.raceproof.testsupport.KnownBug;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,24 @@ class ScenarioTest {
     simulation.workload.startRace();
     queue.runFor(3_500_000);
     assertThat(candidates).isNotEmpty().allMatch(ScenarioTest::isComplete);
+  }
+
+  @Test
+  @KnownBug("unrelayed-link")
+  void analyzesWhileTheLinkBetweenTheOnlyTwoCollectorsIsDown() {
+    Simulation small = new Simulation(1, 2, index -> null);
+    List<SimulatedCollector> collectors = small.cluster.collectors;
+    small.cluster.network.setBlocked(collectors.get(0).host, collectors.get(1).host, true);
+    small.cluster.network.setBlocked(collectors.get(1).host, collectors.get(0).host, true);
+
+    for (int count = 0; count < 10; count++) {
+      small.workload.startRace();
+      small.cluster.queue.runFor(SECOND);
+    }
+    small.cluster.queue.runFor(30 * SECOND);
+
+    assertThat(small.cluster.history.listCompleteKeyHashes())
+        .containsAll(small.workload.races.stream().map(Workload.Race::keyHash).toList());
   }
 
   @Test

@@ -48,6 +48,33 @@ class StoredDataTest {
   }
 
   @Test
+  @KnownBug("corrupt-and-absent")
+  void raceIsAnalyzedWhenTheHolderOfItsOnlyIntactCopyReturns() {
+    queue.runFor(60 * SECOND);
+    for (int count = 0; count < 20; count++) {
+      simulation.workload.startRace();
+      queue.runFor(SECOND / 10);
+    }
+    SimulatedCollector absent = cluster.collectors.get(0);
+    absent.losePower();
+    cluster.history.batches.values().stream()
+        .map(sent -> sent.batch.bytes().unwrap())
+        .filter(absent.getDisk()::hasSynced)
+        .forEach(
+            batch ->
+                cluster.collectors.stream()
+                    .skip(1)
+                    .forEach(other -> other.getDisk().corruptPayload(batch)));
+
+    queue.runFor(200 * SECOND);
+    absent.startProcess();
+    queue.runFor(60 * SECOND);
+
+    assertThat(cluster.history.listCompleteKeyHashes())
+        .containsAll(simulation.workload.races.stream().map(Workload.Race::keyHash).toList());
+  }
+
+  @Test
   void collectorNoticesThatItsDiskHangs() {
     queue.runFor(5 * SECOND);
     SimulatedCollector hung = cluster.collectors.get(0);

@@ -25,6 +25,7 @@ import io.raceproof.protocol.status.ReplayQueueStatus;
 import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.MissingEvidence;
 import io.raceproof.protocol.witness.Witness;
+import io.raceproof.testsupport.KnownBug;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,6 +71,18 @@ class BacklogTest {
     assertThat(leader.leaseJob().decodeCandidate().witness()).isEqualTo(bug);
     assertThat(leader.leaseJob().decodeCandidate().witness().first())
         .isEqualTo(offers.get(0).witness().first());
+  }
+
+  @Test
+  @KnownBug("unsaved-counts")
+  void classesThatExpireAcrossALeaderChangeAreShed() throws IOException {
+    sink.offerWitnesses(offers.subList(0, 200));
+    int deferredCount = getQueue().deferred();
+
+    leader.startTerm();
+    leader.advanceSeconds(120);
+
+    assertThat(getQueue().shed()).isPositive().isEqualTo(deferredCount);
   }
 
   @Test

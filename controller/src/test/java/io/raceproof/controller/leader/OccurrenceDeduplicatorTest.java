@@ -6,6 +6,7 @@ import io.raceproof.protocol.cluster.CandidateSink;
 import io.raceproof.protocol.cluster.OccurrenceTally;
 import io.raceproof.protocol.cluster.WitnessOffer;
 import io.raceproof.protocol.witness.Witness;
+import io.raceproof.testsupport.KnownBug;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -24,6 +25,21 @@ class OccurrenceDeduplicatorTest {
     // The first attempt of this count never arrived.
     offerCount(3, 2, 1000);
     assertThat(leader.getOnlyFinding().occurrenceCount()).isEqualTo(13);
+  }
+
+  @Test
+  @KnownBug("unsaved-counts")
+  void acknowledgedCountSurvivesAnImmediateLeaderChange() throws IOException {
+    leader.submitWitness(witness);
+    leader.advanceSeconds(5);
+    leader
+        .getService(CandidateSink.class)
+        .offerWitnesses(List.of(new WitnessOffer(witness, true, 10, 1, 0, List.of())));
+
+    leader.startTerm();
+    leader.advanceSeconds(10);
+
+    assertThat(leader.getOnlyFinding().occurrenceCount()).isEqualTo(10);
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.raceproof.controller.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.raceproof.controller.blob.BlobId;
 import io.raceproof.protocol.cluster.CandidateSink;
 import io.raceproof.protocol.cluster.PackedCandidate;
 import io.raceproof.protocol.cluster.ReplayJob;
@@ -11,11 +12,13 @@ import io.raceproof.protocol.finding.FindingState;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.Witness;
+import io.raceproof.testsupport.KnownBug;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -53,6 +56,36 @@ class UntestedClassTest {
 
     leader.replayWitness(createWitness(SIGNATURE, 2), Samples.REFUTED);
     assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.REFUTED);
+  }
+
+  @Test
+  @KnownBug("kept-candidates-fill-disk")
+  void keptCandidatesLeaveRoomOnASmallDisk() throws IOException {
+    long diskBytes = 320L << 20;
+    leader.reportWorker(TestLeader.WORKER, 1);
+    long usedBytes = 0;
+
+    for (int index = 0; index < 40; index++) {
+      leader.blobs.freeBytes = diskBytes - usedBytes;
+      Witness witness = Samples.createWitness(nextSignature++, 1, Anomaly.NONE);
+      PackedCandidate packed =
+          PackedCandidate.of(Samples.createCandidate(witness, Samples.SERVICE, "build-1"));
+      // A gzip reader ignores the padding.
+      Bytes content = Bytes.wrap(Arrays.copyOf(packed.compressed().unwrap(), 2 << 20));
+      leader
+          .getService(CandidateSink.class)
+          .submitCandidate(new PackedCandidate(witness, packed.conflict(), List.of(), content));
+      ReplayJob job = leader.leaseJob();
+      if (job != null) {
+        leader.completeJob(job, new Verdict.Inconclusive("a start timed out", ""));
+      }
+      usedBytes = 0;
+      for (BlobId id : leader.state.listBlobIds()) {
+        usedBytes += leader.blobs.readBlob(id).length;
+      }
+    }
+
+    assertThat((diskBytes - usedBytes) / (1 << 20)).isGreaterThanOrEqualTo(256);
   }
 
   @Test

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.http.RecordedRequest;
+import io.raceproof.testsupport.KnownBug;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -29,6 +31,24 @@ class WorkflowsTest {
     assertThat(new OutsideOrder(plan).listEdges(plan.actors().followUps().get(1).entry()))
         .extracting(edge -> edge.output().position().traceId())
         .contains(2L, 3L);
+  }
+
+  @Test
+  @KnownBug("long-workflow")
+  void joinsAWorkflowOfThreeRequests() {
+    List<TraceBuilder> traces = new ArrayList<>();
+    for (long id = 1; id <= 2; id++) {
+      traces.add(0, createPayment(id + 4, 80 + id));
+      traces.add(createOrder(id, 70 + id));
+      traces.add(
+          startTrace(id + 2)
+              .setExchange("/quotes?order=" + (70 + id), "{\"id\":" + (80 + id) + "}")
+              .addAccess(100 * id + 210, AccessType.READ, "order:" + (70 + id), 1)
+              .addAccess(100 * id + 220, AccessType.WRITE, "order:" + (80 + id), 1));
+    }
+
+    assertThat(planWorkflows(traces.toArray(TraceBuilder[]::new)).map(WorkflowsTest::listTraceIds))
+        .contains(List.of(List.of(1L, 3L, 5L), List.of(2L, 4L, 6L)));
   }
 
   /** The id was the client's own, or the record is not private, or the id was not returned. */

@@ -11,6 +11,7 @@ import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.plan.Scope;
 import io.raceproof.replay.plan.TraceBuilder;
 import io.raceproof.replay.slice.SliceSearch.Expectation;
+import io.raceproof.testsupport.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -32,6 +33,22 @@ class SliceSearchTest {
             UNREPEATED::equals);
 
     assertThat(search.findVerdict(Expectation.ANOMALY).verdict()).isEqualTo(UNREPEATED);
+  }
+
+  @Test
+  @KnownBug("stubbed-counter")
+  void conflictWithoutAnAnomalyIsNotClearedIfItsHarmNeedsTheCounter() {
+    SliceSearch search =
+        new SliceSearch(
+            createPlan(service -> true),
+            slice ->
+                slice.liveSet().getOrigins().stream()
+                        .anyMatch(origin -> origin.service().equals("ranks"))
+                    ? UNREPEATED
+                    : REFUTED,
+            UNREPEATED::equals);
+
+    assertThat(search.findVerdict(Expectation.NONE).verdict()).isNotEqualTo(REFUTED);
   }
 
   @ParameterizedTest

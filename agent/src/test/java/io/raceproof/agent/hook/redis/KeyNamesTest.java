@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.redaction.Redactor;
+import io.raceproof.redaction.redis.OverwrittenValues;
 import io.raceproof.redaction.redis.RedisRedaction;
 import io.raceproof.stores.redis.model.RedisCommand;
 import io.raceproof.stores.redis.model.RedisRequest;
 import io.raceproof.stores.redis.model.RedisScripts;
 import io.raceproof.stores.redis.model.RedisValue;
+import io.raceproof.testsupport.KnownBug;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -51,6 +53,33 @@ class KeyNamesTest {
             redaction.redactReply(
                 RedisRequest.of(parseCommand(read)), new RedisValue.Text(Bytes.ofUtf8(secret))))
         .isEqualTo(new RedisValue.Text(token));
+  }
+
+  @Test
+  @KnownBug("unnamed-secret")
+  void redactsASecretWhoseNameOnlyItsWriterSaw() {
+    Bytes secret = Bytes.ofUtf8("hunter2");
+    Bytes token = redactLastArgument("HSET setting:7 name smtp_password value hunter2");
+
+    assertThat(redactFirstReply(parseCommand("HGET setting:7 value"), new RedisValue.Text(secret)))
+        .isEqualTo(new RedisValue.Text(token));
+  }
+
+  @Test
+  @KnownBug("uuid-token")
+  void redactsAUuidInTheKeyOfARefreshToken() {
+    String token = "3f2b8c1e-9d4a-4e7b-8a6c-5d1e0f9b7a23";
+
+    assertThat(redactLastArgument("GET refresh_token:" + token).toUtf8()).doesNotContain(token);
+  }
+
+  @Test
+  @KnownBug("uuid-token")
+  void omitsAPreImageThatHoldsAUuidToken() {
+    RedisValue preImage = new RedisValue.Text(Bytes.ofUtf8("3f2b8c1e-9d4a-4e7b-8a6c-5d1e0f9b7a23"));
+    RedisRequest write = RedisRequest.of(parseCommand("SET grant:7 revoked"));
+
+    assertThat(OverwrittenValues.mayHoldToken(write, preImage, preImage)).isTrue();
   }
 
   @ParameterizedTest

@@ -3,6 +3,7 @@ package io.raceproof.agent.hook.redis;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.raceproof.testsupport.KnownBug;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -26,6 +27,8 @@ class ServerIdentityTest {
   /** The id of the server to which the address leads a new connection. */
   private volatile String currentId = "1111111111111111";
 
+  private volatile String previousId = "0000000000000000";
+
   @Test
   void nameIsProvisionalUntilTheFirstProbeIsAnswered() {
     ProbeRoute route = createRoute();
@@ -36,6 +39,19 @@ class ServerIdentityTest {
 
     waitForName(route);
     assertThat(identity.isProvisional()).isFalse();
+  }
+
+  @Test
+  @KnownBug("redis-failover")
+  void processThatStartsAfterAFailoverKnowsTheFormerName() {
+    currentId = "4444444444444444";
+    previousId = "3333333333333333";
+
+    connectPermits.release();
+
+    waitForName(createRoute());
+
+    assertThat(identity.findFormerName()).isEqualTo(previousId);
   }
 
   @Test
@@ -67,7 +83,7 @@ class ServerIdentityTest {
   private Socket connectSocket() {
     connectPermits.acquireUninterruptibly();
     byte[] replies =
-        ("$30\r\nmaster_replid:" + currentId + "\r\n")
+        ("$63\r\nmaster_replid:" + currentId + "\r\nmaster_replid2:" + previousId + "\r\n")
             .repeat(1000)
             .getBytes(StandardCharsets.US_ASCII);
     return new Socket() {

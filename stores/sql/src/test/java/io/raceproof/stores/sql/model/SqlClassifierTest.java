@@ -62,6 +62,22 @@ class SqlClassifierTest {
     assertThat(String.join("; ", classify(Kind.AUTOCOMMIT, sql, ONE_ROW))).isEqualTo(expected);
   }
 
+  @Test
+  @KnownBug("range-query")
+  void sumOverARangeSharesAKeyWithAnotherRequestsUpdateOfARowInIt() {
+    SqlResult sum =
+        new SqlResult("", -1, false, List.of("sum"), List.of(List.of(SqlValue.ofNumber(90))));
+    List<String> reads =
+        classify(Kind.AUTOCOMMIT, "SELECT sum(amount) FROM ledger WHERE amount > 0", sum);
+    Execution write = createExecution("UPDATE ledger SET amount = 50 WHERE id = 7", ONE_ROW);
+
+    assertThat(
+            new SqlClassifier("postgresql://10.0.0.1:5432/shop")
+                .classifyRequest(Kind.AUTOCOMMIT, List.of(write)))
+        .map(access -> "READ " + access.resource().key())
+        .containsAnyElementsOf(reads);
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
