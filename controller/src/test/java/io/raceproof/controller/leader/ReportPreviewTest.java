@@ -18,6 +18,8 @@ import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReportPreviewTest {
   static final Verdict.Reproduced PROOF =
@@ -101,8 +103,10 @@ class ReportPreviewTest {
     assertThat(leader.listPosts()).hasSize(1);
   }
 
-  @Test
-  void jobOfAPreviewPrecedesTheQueueAlthoughItsSignatureHasAnotherReport() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void jobOfAPreviewPrecedesTheQueueAlthoughItsSignatureHasAnotherReport(boolean changesLeader)
+      throws IOException {
     leader.replayWitness(createAnomaly(1), Samples.createConfirmed("another cause"));
     leader.advanceSeconds(61);
     leader.reportWorker(TestLeader.WORKER, 1);
@@ -115,7 +119,11 @@ class ReportPreviewTest {
     for (int signature = 2; signature < 10; signature++) {
       leader.submitWitness(Samples.createAnomalyAt(signature, leader.now));
     }
-    leader.advanceSeconds(15);
+    if (changesLeader) {
+      leader.startTerm();
+    } else {
+      leader.advanceSeconds(15);
+    }
     leader.reportWorker(TestLeader.WORKER, 1);
 
     assertThat(leader.leaseJob().jobId()).isEqualTo(lost.jobId());
