@@ -57,7 +57,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | F18 | A value that a process caches at its start is not masked as noise | Open | None | Did not recur in one run |
 | F19 | A leader that resumes after a pause posts a report again under another delivery id | Fixed | `AnnouncementsTest` | [one-flag-for-all-receivers](bugs/one-flag-for-all-receivers.md) |
 | C1 | A race or a wrong fix is cleared if its threshold is in SQL, a script or a library | Open | None | [milestone-in-a-statement](bugs/milestone-in-a-statement.md). Fixed for a number in a statement or script (`ThresholdSearchIT`) |
-| C2 | A slice clears a race with a deciding counter as a stub | Open | None | Fixed if production showed an anomaly on a coupled key, or the counter's callee answered the requests differently (`SliceSearchTest`, `InertKeysTest`, [slice-clears-what-it-omits](bugs/slice-clears-what-it-omits.md)) |
+| C2 | A slice clears a race with a deciding counter as a stub | Open | `SliceSearchTest` (`stubbed-counter`) | Fixed if production showed an anomaly on a coupled key, or the counter's callee answered the requests differently (`SliceSearchTest`, `InertKeysTest`, [slice-clears-what-it-omits](bugs/slice-clears-what-it-omits.md)) |
 | C3 | Clock uncertainty lets a harmless occurrence refute a race | Open | `OutsideOrderTest` (`uncertain-reply`) | [uncertain-overlap](bugs/uncertain-overlap.md). Fixed for a request's start (`OutsideOrderTest`). A stub's reply remains |
 | C4 | Behind a backlog, a race that only a new caller makes harmful is `shed` | Open | None | Its signature is now `incomplete` instead of `refuted` (`UntestedClassTest`, [refuted-with-untested-classes](bugs/refuted-with-untested-classes.md)). The race is still not replayed |
 | C5 | A race is `refuted` if it needs a schedule that the search omits | Open | None | [further-actors](bugs/further-actors.md) |
@@ -68,22 +68,22 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | C10 | A race whose read and write are separate requests behind a hop that drops the context is `refuted` | Open | None | |
 | C11 | A candidate is judged without a silent second consumer, or a branch that has left the log | Open | `WaitingAssemblyTest` (`second-group`) | |
 | C12 | A decision also covers keys and fields that differ in a word of the request | Open | `ProofsTest` (`word-as-only-id`) | [word-id-in-a-decision](bugs/word-id-in-a-decision.md). Fixed for keys with another id (`ProofsTest`) |
-| C13 | A long workflow, or one whose requests share only a login, is not joined | Open | None | [W16](bugs/W16.md) |
+| C13 | A long workflow, or one whose requests share only a login, is not joined | Open | `WorkflowsTest` (`long-workflow`) | [W16](bugs/W16.md) |
 | C14 | A handler's work after its response counts as before its caller's next step | Open | `UnfinishedWorkTest` (`work-after-foreign-response`) | [W22](bugs/W22.md) |
 | C15 | At the first try, 2 of 47 blind bugs and 2 of 38 races of public applications were `refuted` | Open | None | The first two are anomalies now, and no unseen set has run since |
-| M1 | An access that a slow request holds back misses its partner in a small heap | Open | None | |
+| M1 | An access that a slow request holds back misses its partner in a small heap | Open | `ArrivalOrderTest` (`small-heap`) |  |
 | M2 | One occurrence by a second caller may never be sampled | Open | None | [misses-7](bugs/misses-7.md) |
 | M3 | At full size, harmless conflicts fill the sandboxes, and classes expire without a replay | Open | `bin/scale` | [Reduced](harmless-backlog.md) |
-| M4 | A race that changes no value waits for a resample if only one pair of callers does harm | Open | None | |
+| M4 | A race that changes no value waits for a resample if only one pair of callers does harm | Open | None; `SharedCodeTest` asserts that sampling |  |
 | M5 | Frequent races on over 16 suppressed keys hide a race on another key | Open | `RareKeyTest` (`suppressed-keys`) | |
-| M6 | A race across a Redis failover or slot migration is missed | Open | None | |
+| M6 | A race across a Redis failover or slot migration is missed | Open | `ServerIdentityTest` (`redis-failover`) |  |
 | M7 | MongoDB races are missed across two routers, or across a change of members | Open | None | |
 | M8 | Accesses over 60 s apart do not conflict, and one over 105 s late gets no verdict | Scope | None | The promises hold within the horizon |
-| M9 | A query with only a range does not conflict with an insert | Open | None | [W1](bugs/W1.md) |
-| M10 | Two equal increments at one site have no finding, although the code decides between them | Open | None | |
+| M9 | A query with only a range does not conflict with another request's update of a row that it did not return | Open | `SqlClassifierTest` (`range-query`) | [W1](bugs/W1.md). It does conflict with an insert, which this row had denied |
+| M10 | Two equal increments at one site have no finding, although the code decides between them | Open | None; `CheckedIncrementTest` asserts that pruning |  |
 | M11 | Appends to two lists in opposite orders are undecided or have no finding | Open | `open/no-finding` | |
 | M12 | Reversed webhooks, and reversed calls without a shared key, have no finding | Open | None | |
-| M13 | A race has no finding if only one request redacts a part of its key | Open | None | |
+| M13 | A race has no finding if only one request redacts a part of its key | Open | `RedactorTest` (`partly-redacted-key`) |  |
 | M14 | A race has no finding if its key comes from a gRPC `Any` without a descriptor | Open | `open/unloaded-any` | |
 | M15 | Races between a 0.1.0 agent and a newer one are missed | Open | `open/first-release` | |
 | M16 | Races between two agent releases are missed with MySQL's driver on a MariaDB without a binary log | Open | `open/mixed-mariadb` | |
@@ -104,8 +104,8 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | H7 | 150,000 parked virtual threads take 100 MiB more heap | Open | `open/virtual-threads` | |
 | H8 | Reactive contexts can exceed the memory budget | Open | None | |
 | H9 | Work after the shutdown hooks is not started, and an exit waits up to 3 s | Open | None | |
-| S1 | A secret without a known shape is recorded where no name shows | Open | None | Only the late proto2 extension is fixed ([grpc-values-without-names](bugs/grpc-values-without-names.md)) |
-| S2 | A short secret that only the response names stays in earlier commands | Open | None | Fixed for 4 or 5 digits (`UnnamedTokenIT`, [late-secrets-in-encodings](bugs/late-secrets-in-encodings.md)). Remains for 3 digits and under 6 letters |
+| S1 | A secret without a known shape is recorded where no name shows | Open | `KeyNamesTest` (`unnamed-secret`) | Only the late proto2 extension is fixed ([grpc-values-without-names](bugs/grpc-values-without-names.md)) |
+| S2 | A short secret that only the response names stays in earlier commands | Open | `EventScrubberTest` (`short-secret`) | Fixed for 4 or 5 digits (`UnnamedTokenIT`, [late-secrets-in-encodings](bugs/late-secrets-in-encodings.md)). Remains for 3 digits and under 6 letters |
 | S3 | Reports, bundles and examples keep words that were not minimized | Open | None | |
 | S4 | With credentials, a TLS setting that the service applies after its first socket is ignored | Open | None | [host-16](bugs/host-16.md) |
 | S5 | A secret that is built into an image is recognized only by its name or shape | Open | None | |
@@ -121,7 +121,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | X8 | A lost zone stops detection until its emitters are retired | Open | `ZoneTest` (`unretired-zone`) |  |
 | X9 | On saturated CPUs, nodes take over two minutes to be ready, and `status` stalls | Open | `open/saturated-cpus` | |
 | X10 | With one of three controllers down and a second restarted, there is no leader | Open | None | |
-| X11 | Analysis waits for a failed link if no third collector reaches both ends | Open | None | |
+| X11 | Analysis waits for a failed link if no third collector reaches both ends | Open | `ScenarioTest` (`unrelayed-link`) | The test has two collectors. Four in a chain completed their races within 40 s in the simulation |
 | X12 | A rolling upgrade from 0.1.0 stalls | Open | `open/first-release` | |
 | X13 | At 5 million events/s, `status` timed out after the leader's loss, and a healthy collector was ejected | Open | None | Its likely causes are removed ([status-silent-on-stalled-windows](bugs/status-silent-on-stalled-windows.md)). Not rerun at that rate |
 | X14 | A collector with a starved CPU passes probation and is ejected again | Fixed | `AnalysisCostTest` | [starved-collector-stayed](bugs/starved-collector-stayed.md) |
@@ -144,10 +144,10 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | U1 | About half of all real races are only anomalies | Open | `open/undecided/`, `open/stale-answers` | |
 | U2 | Four of the fleet's oversells end as anomalies | Open | `bin/fleet verify --rows 85` | |
 | U3 | A race is only an anomaly if a caller above it fails in the sandbox | Open | `open/slices/missing-gateway` | [caller-that-cannot-run](bugs/caller-that-cannot-run.md). Also a lost write |
-| U4 | An oversell by a consumer, or with `Retry-After` on a permanent refusal, is only an anomaly | Open | None | |
+| U4 | An oversell by a consumer, or with `Retry-After` on a permanent refusal, is only an anomaly | Open | None; `ProofsTest` asserts that verdict for `Retry-After` |  |
 | U5 | A duplicate row without an amount, and three further flows, are only anomalies | Open | None | |
 | U6 | About one correct flow in five gets an anomaly | Open | `corpus/verify --set 6` | |
-| U7 | A race stays an anomaly while its blind writes are always in flight together | Open | None | |
+| U7 | A race stays an anomaly while its blind writes are always in flight together | Open | None; `WitnessGateTest` asserts that verdict |  |
 | U8 | A real loss is `low` if no recorded reader acts on it | Scope | None | That is the definition of `low`, and the race is reported |
 | U9 | A report is `low` if clients shard Redis and only a job on another server acts on the value | Open | `ExampleRenamingTest` (`sharded-reader`) | |
 | U10 | Public applications gave 13 of 26 and 24 of 38 races at the first try | Open | None | |
@@ -177,11 +177,11 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | U34 | A race is `incomplete` if a callee's event stream stays open | Open | `open/callee-stream` | |
 | U35 | Past 50,000 live subscriptions or coroutines, operations leave gaps | Open | None | |
 | U36 | A hot key's findings are `incomplete` past its limits on code paths, writers and classes | Open | None | |
-| N1 | Occurrence counts are lost when the leader fails | Open | None | |
+| N1 | Occurrence counts are lost when the leader fails | Open | `OccurrenceDeduplicatorTest` (`unsaved-counts`) |  |
 | N2 | Occurrence counts are too high after a total power loss or a restart | Open | `LateAndReplayedConflictTest` (`surplus-occurrences`) | [occurrence-counts](occurrence-counts.md) |
-| N3 | A class that expires across a leader change is not counted as `shed` | Open | None | |
+| N3 | A class that expires across a leader change is not counted as `shed` | Open | `BacklogTest` (`unsaved-counts`) |  |
 | N4 | After a restore, `status` counts later events as `pending` | Open | `StoredDataTest` (`restored-counts`) | |
-| N5 | Several SQL writes in one string lack update counts, and an unknown RabbitMQ commit counts as sent | Open | None | |
+| N5 | Several SQL writes in one string lack update counts, and an unknown RabbitMQ commit counts as sent | Open | None; `ChannelAdviceTest` asserts it for RabbitMQ |  |
 | W1 | The fault test's deep workload was lightened after a failure | Open | `bin/fault-test --depth 15 --dense` | The workload is back, and has not run. Its bundles should still differ from the events sent, because minimization replaces its words |
 | W2 | Several tests and harnesses were cut without a review | Open | None | Reviewed in [test-review](test-review.md#changes-that-had-no-review-at-16e159c7). No test applies a printed declaration any more |
 | W3 | The oracle's rule for stored statuses had no review, and the checker lacks it | Open | None | Reviewed in [test-review](test-review.md#changes-that-had-no-review-at-16e159c7). The checker still lacks the rule |
@@ -272,7 +272,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | history-7 | One failing webhook receiver costs the others their withdrawal | Fixed | `ReportModelTest`, `finds/history/withdrawal-with-failing-receiver` | [one-flag-for-all-receivers](bugs/one-flag-for-all-receivers.md) |
 | history-8 | A deploy within `max_staleness` cancels a withdrawal | Fixed | `ReportModelTest`, `finds/history/refund-then-deploy` | [one-occurrence-decides-a-report](bugs/one-occurrence-decides-a-report.md) |
 | history-9 | Two withdrawals have one `Raceproof-Delivery` | Fixed | `ReportModelTest`, `finds/history/delete-and-recur` | [one-flag-for-all-receivers](bugs/one-flag-for-all-receivers.md) |
-| history-10 | After two zones' loss, the last one samples at a low load | Open | `open/history/last-zone-samples` | The sampling is fixed (`ZoneTest`, [stall-taken-for-capacity](bugs/stall-taken-for-capacity.md)). On four shared cores, 1 and 7 of 20 races were still `pending` at the case's timeout, for an unknown cause |
+| history-10 | After two zones' loss, the last one samples at a low load | Open | `finds/history/last-zone-samples` | The sampling is fixed (`ZoneTest`, [stall-taken-for-capacity](bugs/stall-taken-for-capacity.md)). On four shared cores, 1 and 7 of 20 races were still `pending` at the case's timeout, for an unknown cause |
 | operator-1 | A restored controller diverges from the others | Fixed | `RestoreTest`, `finds/operator/restore-after-empty-start`, `finds/operator/rolling-snapshot-restore` | [restore-after-empty-start](bugs/restore-after-empty-start.md) |
 | operator-2 | The same as history-5 | Fixed | `ReportModelTest`, `finds/operator/business-withdrawal` | [one-occurrence-decides-a-report](bugs/one-occurrence-decides-a-report.md) |
 | operator-3 | The same as history-6 | Fixed | `ReportModelTest`, `finds/operator/low-withdrawal` | [one-flag-for-all-receivers](bugs/one-flag-for-all-receivers.md) |
@@ -405,8 +405,8 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | review-11 | A witness whose submission is rejected is lost without a count | Fixed | `WaitingAssemblyTest` | [assemblies-block-at-their-head](bugs/assemblies-block-at-their-head.md) |
 | fixes-1 | The agent's Redis probe holds the last `maxclients` slot | Fixed | `ProbeSocketIT`, `host/redis-faults` | [redis-probe-slot](bugs/redis-probe-slot.md) |
 | fixes-2 | Five further forms of secret leak in MongoDB commands | Fixed | `MongoRedactionTest` | [mongodb-forms-of-secrets](bugs/mongodb-forms-of-secrets.md). The forms are reconstructions |
-| fixes-3 | A blind write's pre-image holds an earlier request's token | Open | None | Fixed except for a UUID (`UnnamedTokenIT`, [token-in-a-pre-image](bugs/token-in-a-pre-image.md)) |
-| fixes-4 | A token leaks as the key `refresh_token:UUID`, as hexadecimal that is cut off, or if its name is in unsent, skipped or omitted content or under a custom gRPC metadata key | Open | None | [names-in-unread-bodies](bugs/names-in-unread-bodies.md), [grpc-values-without-names](bugs/grpc-values-without-names.md) |
+| fixes-3 | A blind write's pre-image holds an earlier request's token | Open | `KeyNamesTest` (`uuid-token`) | Fixed except for a UUID (`UnnamedTokenIT`, [token-in-a-pre-image](bugs/token-in-a-pre-image.md)) |
+| fixes-4 | A token leaks as the key `refresh_token:UUID`, as hexadecimal that is cut off, or if its name is in unsent, skipped or omitted content or under a custom gRPC metadata key | Open | `KeyNamesTest` (`uuid-token`) | [names-in-unread-bodies](bugs/names-in-unread-bodies.md), [grpc-values-without-names](bugs/grpc-values-without-names.md) |
 | fixes-5 | A race is `incomplete` if redaction cannot read a body that may name its values | Open | None | [unread-content](unread-content.md) |
 | fixes-6 | The agent's login can take a server's last connection slot for milliseconds, and a service's first logins can wait 3 s for it | Open | None | [agent-own-io](agent-own-io.md) |
 | fixes-7 | The agent's headers can exceed a limit that it cannot see | Open | None | [request-header-limit](bugs/request-header-limit.md), [record-size-limit](bugs/record-size-limit.md) |
@@ -415,9 +415,9 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | fixes-10 | Two cases of the differential suite fail when it runs as one group: an `OutOfMemoryError` beside a stalled collector, also with the released agent, and 32.2 MiB of added heap | Open | `sql-large-parameter` and `completion-service` of `SafetyIT`, below 16 cores | One run, and the cause is unknown |
 | fixes-11 | Past 32 callers on a key pattern, a harm between two particular busy sites may be missed | Open | None | [hot-row](hot-row.md) |
 | fixes-12 | On saturated cores, a row with 400 callers at 5,000 accesses/s makes the fleet sample for a minute, as does one collector whose analysis lacks capacity | Open | `cases/limits/run.py hot-row --set caller_count=400 --set delay_millis=30` | [hot-row](hot-row.md) |
-| fixes-13 | With one corrupt copy and the other holder absent for over two minutes, a batch's races are `incomplete` | Open | None | [unbounded-log-pins](bugs/unbounded-log-pins.md) |
+| fixes-13 | With one corrupt copy and the other holder absent for over two minutes, a batch's races are `incomplete` | Open | `StoredDataTest` (`corrupt-and-absent`) | [unbounded-log-pins](bugs/unbounded-log-pins.md) |
 | fixes-14 | A loaded leader on a shared CPU keeps its role, and with a quarter of a core `status` takes over 10 s | Open | None | [leader-state-and-snapshots](bugs/leader-state-and-snapshots.md). It hands over to a follower with twice its CPU (`TransferPolicyTest`). `status` is still slow if no follower has more |
-| fixes-15 | The replay queue follows only the leader's free disk space, and kept candidates and proofs follow none | Open | None | [candidates-fill-the-disk](bugs/candidates-fill-the-disk.md) |
+| fixes-15 | The replay queue follows only the leader's free disk space, and kept candidates and proofs follow none | Open | `UntestedClassTest` (`kept-candidates-fill-disk`) | [candidates-fill-the-disk](bugs/candidates-fill-the-disk.md) |
 | fixes-16 | Two cluster histories that both began on a release up to `16e159c7` cannot be told apart | Open | None | [cluster-history](cluster-history.md) |
 | fixes-17 | A command without a `revision` can apply late if a proxy holds it | Open | None | [repeated-command](bugs/repeated-command.md) |
 | fixes-18 | A refund inside a declared gap is not seen, so the report stays | Open | `RecheckTest` (`gap-before-outage`) | [refund-in-a-gap](bugs/refund-in-a-gap.md). Fixed (`RecheckTest`), except for a service's first call to the host in a gap of unknown events, and a gap just before an outage of all controllers |
@@ -425,7 +425,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | fixes-20 | A reader that cannot run in the sandbox is assumed to repair nothing | Fixed | `UnknownInputTest.provesNoLostWriteIfAReaderThatMayRepairItCannotRun` | [failed-experiment-means-no](bugs/failed-experiment-means-no.md) |
 | fixes-21 | An unprobed Redis key counts as persistent if only another service sets its expiry | Open | `TtlEstimatorTest` (`foreign-expiry`) | [failed-experiment-means-no](bugs/failed-experiment-means-no.md) |
 | fixes-22 | A job whose work list comes from a stub is trusted to repair again | Fixed | `ShownHarmTest` | [repair-that-never-happens](bugs/repair-that-never-happens.md) |
-| fixes-23 | An invariant on a counter that no request reads is `inconclusive` | Open | None | [placeholder-counter](bugs/placeholder-counter.md) |
+| fixes-23 | An invariant on a counter that no request reads is `inconclusive` | Open | None; `UnknownInputTest` asserts that verdict | [placeholder-counter](bugs/placeholder-counter.md) |
 | fixes-24 | A rerun misses a test of a minimized word by a library or a large map | Open | None | [token-guesses](token-guesses.md). Fixed for a prefix, a suffix and a regular expression's literals (`RerunIT`) |
 | fixes-25 | An idempotency key that holds the month or a local day counts as a fix | Fixed | `RerunIT` | [shared-clock-and-pod-name](bugs/shared-clock-and-pod-name.md) |
 | fixes-26 | A rerun misjudges a fix if a custom Kafka partitioner ignores keys | Open | None | [rerun-on-another-build](bugs/rerun-on-another-build.md) |
@@ -433,7 +433,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | fixes-28 | The rerun of an older bundle without its callers misses a check that moves into them | Open | None | [rerun-of-a-slice](bugs/rerun-of-a-slice.md) |
 | fixes-29 | A race is an anomaly if its validation cannot run, as when the sandbox lacks memory for all services | Open | None | [whole-run-validation](whole-run-validation.md) |
 | fixes-30 | Copied headers that reach different processes, or an older agent, still split a trace | Open | None | [hop-forwards-all-headers](bugs/hop-forwards-all-headers.md). Consecutive copies to two services give no finding (`finds/slices/hop-split`). Overlapping ones and an older agent are untested |
-| fixes-31 | A lagging consumer is not awaited if it has never had a message, is a second group, or has a channel with an id | Open | `WaitingAssemblyTest` (`second-group`) | [lagging-consumer](bugs/lagging-consumer.md) |
+| fixes-31 | A lagging consumer is not awaited if it has never had a message, is a second group, or has a channel with an id | Open | `WaitingAssemblyTest` (`second-group`), `WaitingAssemblyTest` (`unknown-consumer`) | [lagging-consumer](bugs/lagging-consumer.md) |
 | fixes-32 | A redelivery after a crash or rebalance, and a plain loop's retry from memory, are not seen | Open | None | [ignored-redelivery](bugs/ignored-redelivery.md) |
 | fixes-33 | A candidate does not wait for a timer that has not fired, or a queue that no worker has polled | Open | None | [background-work-counted-as-finished](bugs/background-work-counted-as-finished.md). A timer no longer clears a race (`OutsideWorkIT`) |
 | fixes-34 | A repair by a stored routine or `COPY` is not seen | Open | `SqlClassifierTest` (`routine-repair`) | [unrecorded-repair-jobs](bugs/unrecorded-repair-jobs.md) |
@@ -446,7 +446,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | check-5 | In a rolling upgrade from `16e159c7`, 15 races were reported late, some after 485 s | Open | `bin/fault-test --scenario upgrade --decisions --events-per-second 1000 --seed 7` | One run at a load average of 130 to 196. Load is the likely cause, but is not shown to be |
 | check-6 | Pools with one URL get the last pool's schema | Fixed | `ServerMonitorIT`, `finds/clients/schema-property` | [schema-of-another-pool](bugs/schema-of-another-pool.md) |
 | check-7 | An oversell is only an anomaly if the Redis user may not run scripts | Fixed | `PreImageSamplerTest.refusedScriptLeavesTheTtlProbes`, `finds/clients/redis-without-scripts` | [ttl-without-scripts](bugs/ttl-without-scripts.md) |
-| check-8 | An oversell, or a lost write that keeps its key's time to live, is only an anomaly if the agent cannot send `PTTL` | Open | None | Found by reading. A cost of the fix of proofs-13 |
+| check-8 | An oversell, or a lost write that keeps its key's time to live, is only an anomaly if the agent cannot send `PTTL` | Open | None; `UnknownInputTest` asserts that verdict | Found by reading. A cost of the fix of proofs-13 |
 | check-9 | A random Base64 header of a provider vetoes a double charge | Fixed | `DivergentRepliesTest`, `finds/slices/base64-header` | [base64-id-vetoes-a-report](bugs/base64-id-vetoes-a-report.md) |
 | check-10 | A branch of the org.json parser makes an oversell an anomaly | Fixed | `ComparisonTransformerTest` | [parser-branch-is-a-reaction](bugs/parser-branch-is-a-reaction.md) |
 | check-11 | An oversell is only an anomaly if its reply holds the stock, and its code branches on that number for a log line | Fixed | `RefusalByBranchTest`, `finds/slices/sold-out-log` | [log-branch-is-a-reaction](bugs/log-branch-is-a-reaction.md) |
