@@ -97,7 +97,9 @@ public final class OutsideWorkScenarios {
       case "map" -> idsByAttempt.put(UUID.randomUUID(), row.id);
       case "set" -> dueIds.add(row.id);
       case "cache" -> cachedStatuses.merge(row.id, "paid", (cached, status) -> status);
-      case "timer" -> timers.schedule(this::sendWithoutHook, 1, TimeUnit.HOURS);
+      case "timer" -> {
+        var unused = timers.schedule(this::sendWithoutHook, 1, TimeUnit.HOURS);
+      }
       case "socket" -> sendWithoutHook();
       case "file" -> exportDebit(row.id);
       case "pool" -> idleReaders.add(new StringReader(""));
