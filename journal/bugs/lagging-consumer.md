@@ -8,3 +8,4 @@
 - **Cost:** a race is decided only once its messages are handled. If a consumer is down, or has been removed from a service that still runs,
   each candidate with such a message waits 60 s and cannot be refuted.
 - **Still unknown:** a consumer that has never had a message, a second Kafka group in one service, a second group of a Redis stream, and a Redis channel whose name has an id.
+- **Seen again:** at a load average of 150, `LateConsumerIT`'s correct twin was reported. Its stored candidate lacked both deliveries, because production's consumer took its first message 6.5 s after the publish. That test is about a late consumer in the sandbox, and now waits until production's one polls.

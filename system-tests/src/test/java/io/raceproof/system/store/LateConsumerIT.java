@@ -48,6 +48,10 @@ class LateConsumerIT extends VerdictFixture {
     Files.writeString(getDelayFile(), "1");
     Files.writeString(getTimeoutFile(), "600000");
     startService(writeConfiguration("cluster", Map.of()));
+    // Only the sandbox's consumer may be late. One that production has never shown is a known bug.
+    try (Jedis redis = new Jedis("127.0.0.1", servicePort + 1)) {
+      awaitWhileRunning().until(() -> redis.info("clients").contains("blocked_clients:1"));
+    }
     Files.writeString(getDelayFile(), Long.toString(delay.toMillis()));
     Files.writeString(getTimeoutFile(), "20");
     sendRequests(scenarios, 2);
