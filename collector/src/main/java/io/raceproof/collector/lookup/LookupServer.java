@@ -38,13 +38,25 @@ public final class LookupServer {
   private final Peers peers;
   private final ReadScheduler reads;
   private final MatchCache cache;
+
+  /** A search decodes hundreds of batches at once, so candidates' lookups must not wait for it. */
+  private final ReadScheduler searchReads;
+
+  private final MatchCache searchCache;
   private final Consumer<LogEntry> onUnreadable;
 
   private final Set<RequestId> running = new HashSet<>();
 
   public LookupServer(
-      BatchLog log, Peers peers, Worker worker, long cacheBytes, Consumer<LogEntry> onUnreadable) {
+      BatchLog log,
+      Peers peers,
+      Worker worker,
+      Worker searchWorker,
+      long cacheBytes,
+      Consumer<LogEntry> onUnreadable) {
     cache = new MatchCache(cacheBytes);
+    searchCache = new MatchCache(cacheBytes);
+    searchReads = new ReadScheduler(searchWorker, peers.getClock());
     this.onUnreadable = onUnreadable;
     this.log = log;
     this.peers = peers;
@@ -62,7 +74,7 @@ public final class LookupServer {
     List<OperationSearch> searches = new ArrayList<>();
     for (LookupKey key : request.keys()) {
       if (key.kind() == LookupKey.Kind.OPERATION) {
-        searches.add(new OperationSearch(log, key));
+        searches.add(new OperationSearch(log, searchCache, key));
         continue;
       }
       List<LogEntry> matches =
@@ -120,20 +132,23 @@ public final class LookupServer {
             .sorted(Comparator.comparing(entry -> !entry.isOwned()))
             .map(entry -> new LookupRead.Match(entry, idsByEntry.getOrDefault(entry, Set.of())))
             .toList();
-    LookupRead read = new LookupRead(log, cache, request, ownedFirst, searches, unread);
-    reads.submitRead(
-        entries.stream().mapToLong(LogEntry::getLength).sum(),
-        read::readSlice,
-        reply -> {
-          read.getCorruptEntries().stream()
-              .filter(entry -> !entry.isUnreadable())
-              .forEach(onUnreadable);
-          running.remove(id);
-          peers.sendMessage(sender, reply);
-        },
-        failure -> {
-          running.remove(id);
-          LOGGER.warn("Lookup {} of {} failed", request.requestId(), sender.id(), failure);
-        });
+    LookupRead read =
+        new LookupRead(
+            log, searches.isEmpty() ? cache : searchCache, request, ownedFirst, searches, unread);
+    (searches.isEmpty() ? reads : searchReads)
+        .submitRead(
+            entries.stream().mapToLong(LogEntry::getLength).sum(),
+            read::readSlice,
+            reply -> {
+              read.getCorruptEntries().stream()
+                  .filter(entry -> !entry.isUnreadable())
+                  .forEach(onUnreadable);
+              running.remove(id);
+              peers.sendMessage(sender, reply);
+            },
+            failure -> {
+              running.remove(id);
+              LOGGER.warn("Lookup {} of {} failed", request.requestId(), sender.id(), failure);
+            });
   }
 }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The events that recent lookups found in each batch. Many witnesses share a slow request or a
  * related trace, and each lookup of it would decompress a whole batch for every service. A batch
- * never changes. Confined to the lookups' worker.
+ * never changes. Confined to one worker.
  */
 final class MatchCache {
   private static final int ENTRY_OVERHEAD_BYTES = 256;
@@ -64,11 +64,13 @@ final class MatchCache {
       addEvent.accept(event.position().traceId());
       LinkIds.visitIds(event, addEvent, calleeId -> {});
     }
-    eventsById.forEach(
-        (id, list) -> {
-          List<Event> replaced = eventsByKey.put(new Key(copy, id), list);
-          byteCount += countBytes(list) - (replaced == null ? 0 : countBytes(replaced));
-        });
+    eventsById.forEach((id, list) -> putEvents(copy, id, list));
+  }
+
+  /** {@code events} are all of the batch's events that a lookup of {@code id} needs. */
+  void putEvents(CopyKey copy, long id, List<Event> events) {
+    List<Event> replaced = eventsByKey.put(new Key(copy, id), events);
+    byteCount += countBytes(events) - (replaced == null ? 0 : countBytes(replaced));
     for (Iterator<List<Event>> oldest = eventsByKey.values().iterator(); byteCount > maxBytes; ) {
       byteCount -= countBytes(oldest.next());
       oldest.remove();

@@ -3,15 +3,19 @@ package io.raceproof.collector.lookup;
 import static io.raceproof.protocol.cluster.OperationSource.MAX_EVENT_COUNT;
 
 import io.raceproof.collector.log.BatchLog;
+import io.raceproof.collector.log.CopyKey;
 import io.raceproof.collector.log.LogEntry;
 import io.raceproof.collector.peer.LookupKey;
 import io.raceproof.protocol.batch.Batch;
 import io.raceproof.protocol.codec.FormatException;
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.LinkIds;
 import io.raceproof.protocol.witness.OperationQuery;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -25,13 +29,15 @@ final class OperationSearch {
   private static final int MAX_UNINDEXED_BATCH_COUNT = 512;
 
   private final BatchLog log;
+  private final MatchCache cache;
   private final LookupKey key;
   private final OperationQuery query;
   private final List<LogEntry> unindexedEntries;
   private final List<LogEntry> indexedEntries;
 
   /** Lists the batches, on the collector's thread. */
-  OperationSearch(BatchLog log, LookupKey key) {
+  OperationSearch(BatchLog log, MatchCache cache, LookupKey key) {
+    this.cache = cache;
     this.log = log;
     this.key = key;
     query = new OperationQuery(key.emitterId(), key.id());
@@ -60,7 +66,7 @@ final class OperationSearch {
         .toList();
   }
 
-  /** Reads the batches until enough events match, on any thread. */
+  /** Reads the batches until enough events match, on the cache's thread. */
   List<Event> readMatches() {
     List<LogEntry> entries = query.coversService() ? listServiceEntries() : listNearestEntries();
     // The order of batches from several emitters is not that of their events.
@@ -69,7 +75,7 @@ final class OperationSearch {
     Predicate<Batch> batchFilter =
         query.selectsByKey() ? new KeyTraceFilter(query::matchesKey) : batch -> true;
     for (int index = 0; index < entries.size() && matches.size() < sufficientCount; index++) {
-      readEvents(entries.get(index), batchFilter).stream()
+      readCandidates(entries.get(index), batchFilter).stream()
           .filter(query::matches)
           .forEach(matches::add);
     }
@@ -104,6 +110,29 @@ final class OperationSearch {
         .flatMap(List::stream)
         .sorted(Comparator.comparingLong(entry -> entry.getBatchId().sequence()))
         .toList();
+  }
+
+  /** Every search for a refund scans the calls to one callee, so those are decoded once. */
+  private List<Event> readCandidates(LogEntry entry, Predicate<Batch> filter) {
+    if (query.findIndexedId().isEmpty()) {
+      return readEvents(entry, filter);
+    }
+    long calleeId = query.findIndexedId().getAsLong();
+    CopyKey copy = new CopyKey(entry.getBatchId(), entry.getReceivedMicros());
+    List<Event> calls = cache.findEvents(copy, Set.of(calleeId));
+    if (calls == null) {
+      List<Event> events = readEvents(entry, batch -> true);
+      calls =
+          events.stream()
+              .filter(
+                  event -> event.kind() == EventKind.CALL && LinkIds.hashCallee(event) == calleeId)
+              .toList();
+      // A failed read has no events, and may succeed later.
+      if (!events.isEmpty()) {
+        cache.putEvents(copy, calleeId, calls);
+      }
+    }
+    return calls;
   }
 
   private List<Event> readEvents(LogEntry entry, Predicate<Batch> filter) {

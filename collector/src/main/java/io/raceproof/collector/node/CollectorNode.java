@@ -151,6 +151,7 @@ public final class CollectorNode {
             log,
             peers,
             platform.createWorker("lookup"),
+            platform.createWorker("search"),
             settings.memoryBytes() / 64,
             replicator::reportUnreadable);
     controller =

@@ -112,6 +112,44 @@ class OffsettingCallTest {
     return command;
   }
 
+  @Test
+  void secondSearchForARefundReadsNoBatchAgain() {
+    Event charge = emitCall(EventKind.CALL, "/charges");
+    Event refund = emitCall(EventKind.CALL, "/charges/ch_17/refunds");
+    cluster.queue.runFor(2 * SECOND);
+    assertThat(findCallsWithId(charge, "ch_18")).isEmpty();
+    cluster.collectors.forEach(collector -> collector.getDisk().readCount = 0);
+
+    assertThat(findCallsWithId(charge, "ch_17")).containsExactly(refund.getId());
+    assertThat(cluster.collectors).allMatch(collector -> collector.getDisk().readCount == 0);
+  }
+
+  @Test
+  void searchAndTraceLookupsShareNoThread() {
+    Event charge = emitCall(EventKind.CALL, "/charges");
+    Event refund = emitCall(EventKind.CALL, "/charges/ch_17/refunds");
+    cluster.queue.runFor(2 * SECOND);
+    cluster.collectors.forEach(collector -> collector.lookupDelayMicros = 60 * SECOND);
+
+    assertThat(findCallsWithId(charge, "ch_17")).containsExactly(refund.getId());
+  }
+
+  private List<EventId> findCallsWithId(Event charge, String id) {
+    CompletableFuture<List<Event>> result = new CompletableFuture<>();
+    cluster
+        .collectors
+        .get(0)
+        .node
+        .getLookupClient()
+        .findOperations(
+            OperationQuery.ofCallsWithId(charge, id),
+            charge.position().endMicros() + 30 * SECOND,
+            result);
+    cluster.queue.runFor(2 * SECOND);
+    assertThat(result).isCompleted();
+    return result.join().stream().map(Event::getId).toList();
+  }
+
   private Event emitCall(EventKind kind, String uri) {
     SimulatedEmitter emitter = cluster.emitters.get(0);
     long startMicros = emitter.readMicros();

@@ -39,7 +39,7 @@ final class SimulatedCollector implements CollectorRegistry, CandidateSink {
   private static final long SCRUB_READ_MICROS = 2000;
   private static final long CPU_TEST_MICROS = 250_000;
   private static final Set<String> READER_NAMES =
-      Set.of("lookup", "receipts", "repair", "replay", "shuffle", "verify");
+      Set.of("lookup", "receipts", "repair", "replay", "search", "shuffle", "verify");
 
   /**
    * The share of a batch's CPU cost that a refused batch has too. The rest is charged for its copy.

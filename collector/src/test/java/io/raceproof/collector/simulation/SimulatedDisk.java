@@ -24,6 +24,7 @@ final class SimulatedDisk implements Disk {
   private final boolean honorsSync;
   long bytesPerSecond = Long.MAX_VALUE;
   long freeBytes = Long.MAX_VALUE;
+  long readCount;
   long uncachedReadBytes;
   private boolean full;
   private final Map<String, byte[]> files = new HashMap<>();
@@ -68,6 +69,7 @@ final class SimulatedDisk implements Disk {
 
   @Override
   public byte[] readBytes(long segmentId, int offset, int length) throws IOException {
+    readCount++;
     byte[] bytes = segments.get(segmentId);
     if (bytes == null) {
       throw new IOException("segment " + segmentId + " does not exist");
@@ -78,6 +80,8 @@ final class SimulatedDisk implements Disk {
   @Override
   public byte[] readUncached(long segmentId, int offset, int length) throws IOException {
     uncachedReadBytes += length;
+    // The scrubber's reads do not count.
+    readCount--;
     return readBytes(segmentId, offset, length);
   }
 
