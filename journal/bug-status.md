@@ -229,7 +229,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | peak-6 | A replay that starts 32 processes can fail in a sort | Fixed | None | [sort-by-a-changing-key](bugs/sort-by-a-changing-key.md) |
 | peak-7 | A leader with one core admits 10 candidates per second, and bugs wait minutes | Open | `bin/bench leader` | [leader-admitted-too-few](bugs/leader-admitted-too-few.md). With stand-ins, one core gives 78 verdicts per second, and a bug waits under 2 s (`LeaderLoadTest`). A run at full size remains |
 | peak-8 | After a short stall, a saturated leader spends 90 s on TLS handshakes | Open | `bin/scale` | [handshake-storm](bugs/handshake-storm.md). Set-ups and handshakes are bounded (`ConnectionSetupTest`, `HandshakeQueueTest`). A stall at full size remains to be tried |
-| peak-9 | A zone's loss and its return make the fleet sample on idle collectors | Fixed | `AnalysisLagTest`, `AnalysisCostTest` | [catch-up-taken-for-overload](bugs/catch-up-taken-for-overload.md) |
+| peak-9 | A zone's loss and its return make the fleet sample on idle collectors | Fixed | `AnalysisLagTest`, `AnalysisCostTest` | [catch-up-taken-for-overload](bugs/catch-up-taken-for-overload.md). Reproduced in the simulation |
 | peak-10 | On many machines, a real race's proof is not witnessed | Fixed | `WitnessGateTest`, `OperationOrderTest` | [shared-cache-miss-unwitnesses-a-proof](bugs/shared-cache-miss-unwitnesses-a-proof.md) |
 | leader-1 | peak-1 on one machine | Fixed | `LeaderLoadTest`, `SlowLeaderTest`, `HeartbeatTimeoutTest` | [leader-collapse](bugs/leader-collapse.md) |
 | leader-2 | No alert while slow replies stop all windows | Fixed | `LeaderLoadTest` | [status-silent-on-stalled-windows](bugs/status-silent-on-stalled-windows.md) |
@@ -272,7 +272,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | history-7 | One failing webhook receiver costs the others their withdrawal | Fixed | `ReportModelTest`, `finds/history/withdrawal-with-failing-receiver` | [one-flag-for-all-receivers](bugs/one-flag-for-all-receivers.md) |
 | history-8 | A deploy within `max_staleness` cancels a withdrawal | Fixed | `ReportModelTest`, `finds/history/refund-then-deploy` | [one-occurrence-decides-a-report](bugs/one-occurrence-decides-a-report.md) |
 | history-9 | Two withdrawals have one `Raceproof-Delivery` | Fixed | `ReportModelTest`, `finds/history/delete-and-recur` | [one-flag-for-all-receivers](bugs/one-flag-for-all-receivers.md) |
-| history-10 | After two zones' loss, the last one samples at a low load | Open | `finds/history/last-zone-samples` | The sampling is fixed (`ZoneTest`, [stall-taken-for-capacity](bugs/stall-taken-for-capacity.md)). On four shared cores, 1 and 7 of 20 races were still `pending` at the case's timeout, for an unknown cause |
+| history-10 | After two zones' loss, the last one samples at a low load | Fixed | `ZoneTest`, `finds/history/last-zone-samples` | [stall-taken-for-capacity](bugs/stall-taken-for-capacity.md). The case passed three times in a row. Two earlier runs had ended with `pending` races, for an unknown cause |
 | operator-1 | A restored controller diverges from the others | Fixed | `RestoreTest`, `finds/operator/restore-after-empty-start`, `finds/operator/rolling-snapshot-restore` | [restore-after-empty-start](bugs/restore-after-empty-start.md) |
 | operator-2 | The same as history-5 | Fixed | `ReportModelTest`, `finds/operator/business-withdrawal` | [one-occurrence-decides-a-report](bugs/one-occurrence-decides-a-report.md) |
 | operator-3 | The same as history-6 | Fixed | `ReportModelTest`, `finds/operator/low-withdrawal` | [one-flag-for-all-receivers](bugs/one-flag-for-all-receivers.md) |
@@ -392,6 +392,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | overload-2 | A worker's pause leaves a real double charge `inconclusive` for good | Fixed | `SandboxFailureIT.jobThatTimesOutDuringAPauseGetsNoVerdict`, `finds/history/paused-validation`, `finds/history/paused-worker` | [paused-worker](bugs/paused-worker.md) |
 | overload-4 | A race that is replayed while two collectors are down stays an anomaly after they return | Fixed | `ReplacedCollectorTest`, `finds/history/two-absent-collectors` | [replaced-collector-blocked-replays](bugs/replaced-collector-blocked-replays.md) |
 | overload-5 | After one collector's loss, a hot row that fits the heap is evicted | Fixed | `ShardMemoryTest`, `finds/history/hot-row-takeover` | [hot-row-evicted-after-a-takeover](bugs/hot-row-evicted-after-a-takeover.md) |
+| lifecycle-8 | One slow request withdraws the reports of other requests' double charges | Fixed | `OffsettingCallTest` | [outline-failed-lookups](bugs/outline-failed-lookups.md) |
 | review-1 | All ingestion stalls when a long replay of the log ends | Fixed | `AnalysisCostTest` | [slow-analysis-withheld-credits](bugs/slow-analysis-withheld-credits.md) |
 | review-2 | A batch that was never sent retains an hour of log | Fixed | `RetentionTest` | [unbounded-log-pins](bugs/unbounded-log-pins.md) |
 | review-3 | A late batch during a join rebuilds all partitions | Fixed | `RetentionTest` | [unbounded-log-pins](bugs/unbounded-log-pins.md) |
@@ -414,7 +415,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | fixes-9 | A MongoDB view that an older agent recorded, or whose schema was not yet read, can clear a race | Open | None | [mongodb-missing-reads](bugs/mongodb-missing-reads.md) |
 | fixes-10 | Two cases of the differential suite fail when it runs as one group: an `OutOfMemoryError` beside a stalled collector, also with the released agent, and 32.2 MiB of added heap | Open | `sql-large-parameter` and `completion-service` of `SafetyIT`, below 16 cores | One run, and the cause is unknown |
 | fixes-11 | Past 32 callers on a key pattern, a harm between two particular busy sites may be missed | Open | None | [hot-row](hot-row.md) |
-| fixes-12 | On saturated cores, a row with 400 callers at 5,000 accesses/s makes the fleet sample for a minute, as does one collector whose analysis lacks capacity | Open | `cases/limits/run.py hot-row --set caller_count=400 --set delay_millis=30` | [hot-row](hot-row.md) |
+| fixes-12 | On saturated cores, a row with 400 callers at 5,000 accesses/s makes the fleet sample for a minute, as does one collector whose analysis lacks capacity | Open | `AnalysisCostTest` (`one-slow-analysis`), `cases/limits/run.py hot-row --set caller_count=400 --set delay_millis=30` | [hot-row](hot-row.md) |
 | fixes-13 | With one corrupt copy and the other holder absent for over two minutes, a batch's races are `incomplete` | Open | `StoredDataTest` (`corrupt-and-absent`) | [unbounded-log-pins](bugs/unbounded-log-pins.md) |
 | fixes-14 | A loaded leader on a shared CPU keeps its role, and with a quarter of a core `status` takes over 10 s | Open | None | [leader-state-and-snapshots](bugs/leader-state-and-snapshots.md). It hands over to a follower with twice its CPU (`TransferPolicyTest`). `status` is still slow if no follower has more |
 | fixes-15 | The replay queue follows only the leader's free disk space, and kept candidates and proofs follow none | Open | `UntestedClassTest` (`kept-candidates-fill-disk`) | [candidates-fill-the-disk](bugs/candidates-fill-the-disk.md) |

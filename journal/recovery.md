@@ -51,10 +51,24 @@ Ejecting a collector helps if its machine is slow, and does harm if a key is cos
 | Compare with the share of the peers' analysis threads | Rejected. Short tasks are rarely preempted, so an idle peer shows a whole CPU on a saturated machine |
 | Compare with a thread that spins on the peers, on request | Chosen. Both sides measure a busy thread, and a healthy cluster pays nothing |
 
+## With deferred classes
+
+The benchmark has its 30,000 recurring harmless classes again. Each row is one run on a 32-core virtual machine.
+
+| Build and run | Result |
+|---|---|
+| Before and after [the bounded backfill](backfill.md), on 15 collectors | No answer. The machine was saturated, and the generator fell behind its schedule during the warm-up |
+| After it, `lost_zone` for 45 s on nine collectors | 12 s of incomplete windows, normal windows 1 s after the return, no sampling, and an exact ledger. **225 planted conflicts were not leased by the end.** At the 100th second, the lookups' threads used 7.4 cores, and the analysis 1.5 |
+| With the early receipts too, six faults of 25 s | **No result.** It used 27 cores on average, and was stopped after 600 s. Prompt recoveries would have ended it in about 470 s |
+
+The nine lookup threads were equally busy, and planted conflicts became slow from about the 80th second. Both fit [the searches for refunds](bugs/refund-searches-blocked-lookups.md), which begin after 65 s.
+That is inferred: a profile on four cores of a flooded machine gave no recording. The searches have been changed, and the benchmark has not run since.
+
+`bin/fault-test --scenario clocks` had failed `nodes_recover` once at a load average of 150. It passed without a violation on four busy cores, and the earlier failure's cause is not known.
+
 ## What stands in the way
 
-- **The backfill is not bounded.** A returning collector rebuilt 80 s of log in 34 to 37 s with the second build, and in 16 s with the third. Races from before the change wait that long, as do one or two windows from just before it.
-  Shards need 136 s of history anyway, so a bound would gain only where deferred classes lengthen the log, and would lose their witnesses. It was not built.
+- **A rebuild takes tens of seconds.** The backfill was left unbounded at first, as it would gain only where deferred classes lengthen the log. At full size they did, so [it has a bound now](backfill.md).
 - **A zone's windows are incomplete for about 14 s**, until its emitters have been silent for 8 s and are retired. That is the third promise, not a delay.
 - **Saturated cores.** With nine nodes and the generator on four cores of a busy machine, and 120,000 events/s of templates, the build before these changes decided windows 3 to 8 s late for 70 s after a zone's return. That was not rerun.
 - Planted conflicts from about the 80th second of the load took over 10 s to their lease in three runs of three with the third build, whatever the fault. None was lost. The cause was not examined.

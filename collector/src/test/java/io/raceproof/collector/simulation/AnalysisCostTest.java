@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.batch.EmitterLedger;
 import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.testsupport.KnownBug;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import org.junit.jupiter.api.AfterEach;
@@ -59,6 +60,17 @@ class AnalysisCostTest {
     assertThat(recordedShare * loadPercent).isBetween(70.0, 140.0);
     runLoad(30);
     assertNewRacesComplete();
+  }
+
+  @Test
+  @KnownBug("one-slow-analysis")
+  void oneCollectorsLackOfCapacityDoesNotMakeTheWholeFleetSample() {
+    setLoadPercent(first, 200);
+    runLoad(40);
+    setLoadPercent(first, 50);
+    runLoad(20);
+
+    assertThat(countEvents(EmitterLedger::sampledOut)).isZero();
   }
 
   @Test
