@@ -105,8 +105,9 @@ public final class RandomCalls {
   }
 
   private static long fitLong(long value, long origin, long bound) {
-    return value >= origin && value < bound
-        ? value
-        : origin + Long.remainderUnsigned(value, bound - origin);
+    if (value >= origin && value < bound) {
+      return value;
+    }
+    return value == -1 ? bound - 1 : origin + Long.remainderUnsigned(value, bound - origin);
   }
 }

@@ -3,6 +3,7 @@ package io.raceproof.agent.replay;
 import io.raceproof.protocol.codec.Hashing;
 import io.raceproof.protocol.event.ConsumedValue;
 import io.raceproof.protocol.event.ConsumedValue.Source;
+import io.raceproof.protocol.gate.RandomDraw;
 import io.raceproof.protocol.gate.TaskValues;
 import io.raceproof.protocol.run.Perturbation;
 import java.util.ArrayDeque;
@@ -30,6 +31,7 @@ final class TaskValueSource {
 
   private final long seed;
   private final Perturbation perturbation;
+  private final RandomDraw randomDraw;
   private final Map<Caller, Deque<Long>> recordedValues = new HashMap<>();
   private final Map<Caller, Long> derivedCounts = new HashMap<>();
   private long epochNanos;
@@ -41,6 +43,7 @@ final class TaskValueSource {
   TaskValueSource(long seed, TaskValues values) {
     this.seed = seed;
     perturbation = values.perturbation();
+    randomDraw = values.randomDraw();
     epochNanos = values.epochNanos();
     monotonicNanos = values.monotonicNanos();
     for (ConsumedValue value : values.recorded()) {
@@ -97,7 +100,10 @@ final class TaskValueSource {
     long count = derivedCounts.merge(caller, 1L, Long::sum);
     long bits = Hashing.combineHashes(Hashing.combineHashes(seed, callerSeed), count);
     if (caller.source() != Source.UUID_BITS) {
-      return bits;
+      // Later draws differ, so that a loop which rejects a value ends.
+      return count > 1 || randomDraw == RandomDraw.DERIVED
+          ? bits
+          : randomDraw == RandomDraw.MINIMUM ? 0 : -1;
     }
     // The first half of a UUID holds the version, and the second the variant.
     return count % 2 == 1

@@ -15,14 +15,19 @@ import java.util.List;
  * @param perturbation which values are altered
  */
 public record TaskValues(
-    long epochNanos, long monotonicNanos, List<ConsumedValue> recorded, Perturbation perturbation) {
+    long epochNanos,
+    long monotonicNanos,
+    List<ConsumedValue> recorded,
+    Perturbation perturbation,
+    RandomDraw randomDraw) {
   public static TaskValues decode(Bytes bytes) {
     ByteReader reader = new ByteReader(bytes);
     return new TaskValues(
         reader.readLong(),
         reader.readLong(),
         ConsumedValue.decodeAll(reader.readBytes()),
-        reader.readEnum(Perturbation.values()));
+        reader.readEnum(Perturbation.values()),
+        reader.readEnum(RandomDraw.values()));
   }
 
   public Bytes encode() {
@@ -31,6 +36,7 @@ public record TaskValues(
     writer.writeLong(monotonicNanos);
     writer.writeBytes(ConsumedValue.encodeAll(recorded));
     writer.writeEnum(perturbation);
+    writer.writeEnum(randomDraw);
     return writer.toBytes();
   }
 }

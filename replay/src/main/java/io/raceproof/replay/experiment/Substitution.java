@@ -18,7 +18,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Map;
 
 /** Replaces ids in recorded requests and in stored values. */
-record Substitution(Map<String, String> texts) implements ValueRewriter {
+public record Substitution(Map<String, String> texts) implements ValueRewriter {
   @Override
   public Bytes rewriteValue(String name, Bytes value) {
     return applyTo(value);
@@ -32,7 +32,7 @@ record Substitution(Map<String, String> texts) implements ValueRewriter {
   @Override
   public void visitSyntax(String text) {}
 
-  Event applyTo(Event entry) {
+  public Event applyTo(Event entry) {
     Operation operation = entry.operation();
     if (Events.isDelivery(entry)) {
       return entry.withOperation(
@@ -68,7 +68,7 @@ record Substitution(Map<String, String> texts) implements ValueRewriter {
             operation.seedHints()));
   }
 
-  StoreState.Entry applyTo(StoreState.Entry entry) {
+  public StoreState.Entry applyTo(StoreState.Entry entry) {
     return new StoreState.Entry(applyTo(entry.key()), applyTo(entry.value()), entry.ttlMillis());
   }
 

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>Each actor succeeded, wrote the contested key and caused its effects, as in production.
  *   <li>If production showed an anomaly, one run has all that work together.
  *   <li>A read that was stale in production is stale in some run.
+ *   <li>Idempotency keys that differed in production differ in some run.
  *   <li>The actors' checks do not select disjoint parts of the contested key.
  * </ul>
  *
@@ -179,6 +180,11 @@ final class Clearance {
   }
 
   private Optional<Verdict.Inconclusive> findUntestedConflict() {
+    Optional<Verdict.Inconclusive> unrepeatedKeys =
+        options.isFirstSearch() ? coverage.findUnrepeatedKeys(runs) : Optional.empty();
+    if (unrepeatedKeys.isPresent()) {
+      return unrepeatedKeys;
+    }
     if (options.goal().explainsAnomaly()) {
       return coverage.findUnexplainedAnomaly(runs).or(() -> coverage.findDisjointChecks(runs));
     }

@@ -3,18 +3,23 @@ package io.raceproof.replay.proof;
 import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.event.Site;
 import io.raceproof.protocol.event.ValueSummary;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.run.Run;
 import io.raceproof.protocol.run.RunStep;
+import io.raceproof.replay.plan.Events;
 import io.raceproof.replay.schedule.Schedule;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -58,8 +63,65 @@ record CriticalSections(PathCoverage coverage) {
         : Duration.of(times.getMax() - times.getMin(), ChronoUnit.MICROS);
   }
 
-  /** Finds an actor that fails to take a lock, and deletes it before its holder releases it. */
-  static Optional<Verdict.Inconclusive> findForeignRelease(Run run) {
+  /** Finds an actor that fails to take a lock, and then does its work without taking it. */
+  Optional<Verdict.Inconclusive> findWorkWithoutLock(Run run) {
+    return streamContendedLocks(run)
+        .filter(lock -> hasWorkWithoutLock(run, lock))
+        .findFirst()
+        .map(
+            lock ->
+                new Verdict.Inconclusive(
+                    "A request that fails to take "
+                        + lock.key()
+                        + " later does its work without taking it, so two waiting requests could overlap",
+                    "take the lock atomically after the wait, or refuse the request"));
+  }
+
+  /**
+   * A waiter may rightly read the holder's result, or record its refusal. So its work is an
+   * operation that the holder performed under the lock, or a read of the harm's data and then a
+   * change.
+   */
+  private boolean hasWorkWithoutLock(Run run, Resource lock) {
+    OptionalInt holder = OptionalInt.empty();
+    Set<Integer> waiters = new HashSet<>();
+    Set<Integer> readers = new HashSet<>();
+    Set<Site> lockedSites = new HashSet<>();
+    boolean released = false;
+    boolean worked = false;
+    for (RunStep step : run.steps()) {
+      int actor = step.actorIndex();
+      Event event = step.event();
+      List<Access> lockAccesses =
+          event.accesses().stream().filter(access -> access.resource().overlaps(lock)).toList();
+      for (Access access : lockAccesses) {
+        if (isAcquisition(access) && (holder.isEmpty() || access.type() == AccessType.CLAIM)) {
+          holder = OptionalInt.of(actor);
+          waiters.remove(actor);
+        } else if (holder.equals(OptionalInt.of(actor))) {
+          released |= releasesLock(access);
+          holder = releasesLock(access) ? OptionalInt.empty() : holder;
+        } else if (isAcquisition(access) || access.type() == AccessType.FAILED_CLAIM) {
+          waiters.add(actor);
+        }
+      }
+      if (!lockAccesses.isEmpty() || !coverage.isGuardedOperation(event)) {
+        continue;
+      }
+      if (holder.equals(OptionalInt.of(actor))) {
+        lockedSites.add(event.site());
+      } else if (waiters.contains(actor)) {
+        boolean reads = event.kind() == EventKind.COMMAND && !Events.isWrite(event);
+        worked |= lockedSites.contains(event.site()) || (!reads && readers.contains(actor));
+        if (reads) {
+          readers.add(actor);
+        }
+      }
+    }
+    return released && worked;
+  }
+
+  private static Stream<Resource> streamContendedLocks(Run run) {
     return run.streamEvents()
         .flatMap(event -> event.accesses().stream())
         .filter(
@@ -67,7 +129,12 @@ record CriticalSections(PathCoverage coverage) {
                 access.type() == AccessType.FAILED_CLAIM
                     || (isAcquisition(access) && isTakenAndDeletedTwice(run, access.resource())))
         .map(Access::resource)
-        .distinct()
+        .distinct();
+  }
+
+  /** Finds an actor that fails to take a lock, and deletes it before its holder releases it. */
+  static Optional<Verdict.Inconclusive> findForeignRelease(Run run) {
+    return streamContendedLocks(run)
         .filter(lock -> hasForeignRelease(run, lock))
         .findFirst()
         .map(
@@ -115,12 +182,16 @@ record CriticalSections(PathCoverage coverage) {
           deleted |= removesValue(access);
         } else if (deleted) {
           return true;
-        } else if (removesValue(access) || access.type() == AccessType.UPDATE) {
+        } else if (releasesLock(access)) {
           holder = OptionalInt.empty();
         }
       }
     }
     return false;
+  }
+
+  private static boolean releasesLock(Access holderAccess) {
+    return removesValue(holderAccess) || holderAccess.type() == AccessType.UPDATE;
   }
 
   private static boolean removesValue(Access access) {

@@ -209,7 +209,9 @@ final class Exploration {
       for (Schedule schedule : sections.listPausedSchedules(actor, operations)) {
         RunResult suspect = executeSuspect(schedule);
         if (suspect.feasible()) {
-          CriticalSections.findForeignRelease(suspect.run()).ifPresent(clearance::addDoubt);
+          CriticalSections.findForeignRelease(suspect.run())
+              .or(() -> sections.findWorkWithoutLock(suspect.run()))
+              .ifPresent(clearance::addDoubt);
           var unused = judge.proveHarm(schedule, suspect);
         }
       }
@@ -270,6 +272,9 @@ final class Exploration {
       }
       if (!options.recordedBuild()) {
         retries.addRun(suspect);
+        new CriticalSections(coverage)
+            .findWorkWithoutLock(suspect.run())
+            .ifPresent(clearance::addDoubt);
       }
       if (serialDoubt != null) {
         if (!suspect.isSerialPair()) {

@@ -25,6 +25,12 @@ record InstanceIdentity(Map<String, String> settings) {
           "(.*_)?(PREFIX|SUFFIX|NAMESPACE|KEY|ENV|ENVIRONMENT|STAGE|PROFILES?_ACTIVE|TENANT"
               + "|(APP|APPLICATION|SERVICE|LOCK)(_NAME)?)");
 
+  private static final Pattern CONNECTION_NAME =
+      Pattern.compile(
+          ".*_(HOST|PORT)|(.*_)?(USER|USERNAME|PASSWORD|SECRET|SALT|TOKEN|DB|DATABASE|SCHEMA)");
+
+  private static final Pattern IDENTIFIER = Pattern.compile("\\w[\\w.-]*");
+
   /** Unlike a service's name, an index or an address, {@code shop-0} is in no setting by chance. */
   private static final Pattern DISTINCTIVE_NAME = Pattern.compile("[a-z][\\w.-]*-\\d+");
 
@@ -78,12 +84,30 @@ record InstanceIdentity(Map<String, String> settings) {
     return varied;
   }
 
+  /** Lists the settings that are single words, and by their names neither shared nor an address. */
+  List<String> listPossibleIdentifiers() {
+    return settings.entrySet().stream()
+        .filter(setting -> IDENTIFIER.matcher(setting.getValue()).matches())
+        .map(Map.Entry::getKey)
+        .filter(name -> !SHARED_NAME.matcher(normalizeName(name)).matches())
+        .filter(name -> !CONNECTION_NAME.matcher(normalizeName(name)).matches())
+        .sorted()
+        .toList();
+  }
+
+  Map<String, String> varySettings(List<String> names) {
+    Map<String, String> varied = new TreeMap<>(settings);
+    varied.keySet().retainAll(names);
+    varied.replaceAll((name, value) -> varyValue(value));
+    return varied;
+  }
+
   static boolean containsValue(String commands, String value) {
     return !value.isBlank() && Tokens.matchWords(List.of(value)).matcher(commands).find();
   }
 
   /** Changes the last character, so that a number, an address or a UUID keeps its format. */
-  private static String varyValue(String value) {
+  static String varyValue(String value) {
     char last = value.charAt(value.length() - 1);
     char replacement;
     if (Character.isDigit(last)) {

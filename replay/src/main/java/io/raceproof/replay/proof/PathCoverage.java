@@ -15,6 +15,7 @@ import io.raceproof.protocol.run.RunStep;
 import io.raceproof.replay.plan.ActorSet;
 import io.raceproof.replay.plan.Events;
 import io.raceproof.replay.plan.ReplayPlan;
+import io.raceproof.replay.stub.RepeatedKeys;
 import io.raceproof.stores.api.StoreDrivers;
 import java.util.ArrayList;
 import java.util.List;
@@ -131,6 +132,44 @@ record PathCoverage(ReplayPlan plan, @Nullable Proof rerunProof) {
                     + " without waiting for each other, but their arguments select different data, so the replay does not test requests whose data overlaps",
                 "wait for a replay of such requests, or make the check and the write atomic"))
         : Optional.empty();
+  }
+
+  /**
+   * Finds an idempotency key that two actors share in the sandbox, although none of their recorded
+   * keys is shared and none of {@code runs} repeats that.
+   */
+  Optional<Verdict.Inconclusive> findUnrepeatedKeys(List<Run> runs) {
+    RepeatedKeys keys = new RepeatedKeys(plan.declarations());
+    Set<KeyRelation> replayed =
+        runs.stream()
+            .map(run -> compareKeys(keys, listEvents(run, 0), listEvents(run, 1)))
+            .collect(Collectors.toSet());
+    return replayed.contains(KeyRelation.EQUAL)
+            && !replayed.contains(KeyRelation.DIFFERENT)
+            && compareKeys(keys, plan.eventsByActor().get(0), plan.eventsByActor().get(1))
+                == KeyRelation.DIFFERENT
+        ? Optional.of(
+            new Verdict.Inconclusive(
+                "In production the requests sent different idempotency keys, but in the sandbox they send the same",
+                ProcessHistory.REMEDY))
+        : Optional.empty();
+  }
+
+  private enum KeyRelation {
+    ABSENT,
+    EQUAL,
+    DIFFERENT
+  }
+
+  private static KeyRelation compareKeys(RepeatedKeys keys, List<Event> first, List<Event> second) {
+    Set<String> firstKeys = keys.collectKeys(first.stream());
+    Set<String> secondKeys = keys.collectKeys(second.stream());
+    if (firstKeys.isEmpty() || secondKeys.isEmpty()) {
+      return KeyRelation.ABSENT;
+    }
+    return firstKeys.containsAll(secondKeys) || secondKeys.containsAll(firstKeys)
+        ? KeyRelation.EQUAL
+        : KeyRelation.DIFFERENT;
   }
 
   private static long countCheckResults(List<Run> runs, int actor, Event check) {

@@ -26,6 +26,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -151,21 +152,28 @@ public final class Prover {
       }
     }
     return findDoubtOnReplicas(bundle, candidate, verdict, withThirdActor)
-        .or(() -> findDoubtOnClocks(bundle, candidate, verdict, withThirdActor))
+        .or(() -> findDoubtOnCircumstances(bundle, candidate, verdict, withThirdActor))
         .orElse(verdict);
   }
 
-  private Optional<Verdict> findDoubtOnClocks(
+  private Optional<Verdict> findDoubtOnCircumstances(
       Bundle bundle, Candidate candidate, Verdict verdict, boolean withThirdActor) {
     if (!verdict.dismissesWitness()) {
       return Optional.empty();
     }
+    Supplier<Verdict> rerun = () -> prove(candidate, bundle.proof(), withThirdActor);
     return new Planner(candidate, declarations, testbed::canStartService)
         .planPair()
+        .map(ReplayPlan::withAllServices)
         .flatMap(
             pair ->
                 new ClockBoundary(testbed, stores)
-                    .findDoubt(pair, () -> prove(candidate, bundle.proof(), withThirdActor)));
+                    .findDoubt(pair, rerun)
+                    .or(() -> new RandomBranches(testbed, stores).findDoubt(pair, rerun))
+                    .or(
+                        () ->
+                            new MemoryLocks(testbed, stores, bundle.proof())
+                                .findDoubt(candidate, pair)));
   }
 
   private Optional<Verdict> findDoubtOnReplicas(

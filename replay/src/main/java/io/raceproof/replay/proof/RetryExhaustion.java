@@ -58,8 +58,8 @@ final class RetryExhaustion {
   }
 
   /**
-   * Notes the writes to the harm's data that an actor sends more often in {@code suspect} than
-   * alone.
+   * Notes the writes to the harm's data that an actor repeats in {@code suspect}, at their own site
+   * or at another.
    */
   void addRun(RunResult suspect) {
     for (int actor : context.plan().listActors()) {
@@ -137,8 +137,24 @@ final class RetryExhaustion {
   }
 
   private boolean isRetried(Attempt attempt, RunResult result) {
-    return attempt.listIndexes(result).size()
-        > attempt.listIndexes(getSoloRun(attempt.actor)).size();
+    List<Integer> indexes = attempt.listIndexes(result);
+    return indexes.size() > attempt.listIndexes(getSoloRun(attempt.actor)).size()
+        || (!indexes.isEmpty() && hasFallback(attempt, result, indexes.get(0)));
+  }
+
+  /**
+   * Whether the attempt at {@code index} changed nothing, and its actor then writes the harm's data
+   * at a site that it does not reach alone.
+   */
+  private boolean hasFallback(Attempt attempt, RunResult result, int index) {
+    List<Event> events = listEvents(result, attempt.actor);
+    List<Site> soloSites =
+        listEvents(getSoloRun(attempt.actor), attempt.actor).stream().map(Event::site).toList();
+    List<Event> newEvents =
+        events.stream().skip(index).filter(event -> !soloSites.contains(event.site())).toList();
+    return !Events.isWrite(events.get(index))
+        && newEvents.stream()
+            .anyMatch(event -> Events.isWrite(event) && coverage.isGuardedOperation(event));
   }
 
   private RunResult getSoloRun(int actor) {

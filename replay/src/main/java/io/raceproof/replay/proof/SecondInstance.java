@@ -12,16 +12,19 @@ import io.raceproof.replay.plan.Events;
 import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.schedule.RunContext;
 import io.raceproof.replay.schedule.RunResult;
+import io.raceproof.replay.stub.RepeatedKeys;
 import io.raceproof.sandbox.testbed.Testbed;
 import io.raceproof.stores.api.StoreDrivers;
 import io.raceproof.stores.api.StoreSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -52,10 +55,17 @@ record SecondInstance(
     }
     try {
       Optional<RunResult> alone = runActor(pair, 0);
-      Set<String> sentNames = assignIdentities(pair, replicas, describeCommands(alone));
+      Set<String> sentNames = assignIdentities(pair, replicas, alone);
       Optional<Verdict> fileDoubt = findSharedFileLock(pair, alone);
       if (fileDoubt.isPresent()) {
         return fileDoubt;
+      }
+      Optional<Verdict> historyDoubt =
+          alone.flatMap(
+              earlier ->
+                  new ProcessHistory(testbed, stores, pairPlanner).findDoubt(moved, pair, earlier));
+      if (historyDoubt.isPresent()) {
+        return historyDoubt;
       }
       Verdict verdict = rerun.apply(moved);
       String assumption =
@@ -95,11 +105,13 @@ record SecondInstance(
         .toList();
   }
 
-  /** Returns the names of the varied settings that the new build's commands contain. */
-  private Set<String> assignIdentities(ReplayPlan pair, Set<Origin> replicas, String newCommands) {
+  /** Returns the names of the varied settings that the new build's commands depend on. */
+  private Set<String> assignIdentities(
+      ReplayPlan pair, Set<Origin> replicas, Optional<RunResult> alone) {
+    String newCommands = describeCommands(pair, alone);
     Function<Origin, InstanceIdentity> identities =
         replica -> new InstanceIdentity(testbed.listSettings(replica.service()));
-    String recordedCommands = describeCommands(pair.recording().streamEvents());
+    String recordedCommands = describeCommands(pair, pair.recording().streamEvents().toList());
 
     Map<Origin, Map<String, String>> sent = new HashMap<>();
     replicas.forEach(
@@ -120,7 +132,7 @@ record SecondInstance(
     assignment.run();
     if (sent.values().stream().anyMatch(settings -> !settings.isEmpty())) {
       // A flag's value may equal a word of a command by chance, and then does not carry over.
-      String replicaCommands = describeCommands(runActor(pair, 1));
+      String replicaCommands = describeCommands(pair, runActor(pair, 1));
       sent.values()
           .forEach(
               settings ->
@@ -128,6 +140,28 @@ record SecondInstance(
                       .values()
                       .removeIf(value -> !InstanceIdentity.containsValue(replicaCommands, value)));
       assignment.run();
+    }
+    for (Origin replica : alone.isPresent() ? replicas : Set.<Origin>of()) {
+      InstanceIdentity identity = identities.apply(replica);
+      Map<String, String> contained = sent.getOrDefault(replica, Map.of());
+      Consumer<List<String>> variation =
+          names -> {
+            Map<String, String> settings = new HashMap<>(contained);
+            settings.putAll(identity.varySettings(names));
+            sent.put(replica, settings);
+            assignment.run();
+          };
+      List<String> names = new ArrayList<>(identity.listPossibleIdentifiers());
+      names.removeAll(contained.keySet());
+      names.removeAll(identity.varyNamedSettings().keySet());
+      variation.accept(
+          new DigestedSettings(
+                  pair,
+                  varied -> {
+                    variation.accept(varied);
+                    return runActor(pair, 1);
+                  })
+              .selectNames(names, alone.orElseThrow()));
     }
     return sent.values().stream()
         .flatMap(settings -> settings.keySet().stream())
@@ -147,18 +181,24 @@ record SecondInstance(
     }
   }
 
-  private static String describeCommands(Optional<RunResult> result) {
-    return describeCommands(result.stream().flatMap(each -> each.run().streamEvents()));
+  private static String describeCommands(ReplayPlan pair, Optional<RunResult> result) {
+    return describeCommands(
+        pair, result.stream().flatMap(each -> each.run().streamEvents()).toList());
   }
 
-  private static String describeCommands(Stream<Event> events) {
-    return events
-        .filter(event -> event.kind() == EventKind.COMMAND)
-        .flatMap(
-            command ->
-                StoreDrivers.findDriver(command.operation().protocol()).stream()
-                    .map(driver -> driver.describeOperation(command)))
-        .collect(Collectors.joining("\n"));
+  /** Includes the idempotency keys of calls, without their addresses. */
+  private static String describeCommands(ReplayPlan pair, List<Event> events) {
+    Stream<String> keys =
+        new RepeatedKeys(pair.declarations())
+            .collectKeys(events.stream()).stream().map(key -> key.split(" ", 3)[2]);
+    Stream<String> commands =
+        events.stream()
+            .filter(event -> event.kind() == EventKind.COMMAND)
+            .flatMap(
+                command ->
+                    StoreDrivers.findDriver(command.operation().protocol()).stream()
+                        .map(driver -> driver.describeOperation(command)));
+    return Stream.concat(commands, keys).collect(Collectors.joining("\n"));
   }
 
   /** Collects the later actor's own processes of the services that also serve the earlier one. */

@@ -47,6 +47,7 @@ final class EntryMoves {
                     order.getReadiness(root),
                     () -> {
                       unstartedRoots.remove(actor);
+                      order.log().markStarted(actor);
                       context.testbed().injectEntry(bindCarriedId(actor, root));
                     })));
     unstartedFollowUps.forEach(followUp -> findStart(followUp).ifPresent(moves::add));

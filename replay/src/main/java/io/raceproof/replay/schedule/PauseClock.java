@@ -25,6 +25,9 @@ final class PauseClock {
 
   private static final long MAX_REAL_WAIT_MILLIS = 5000;
 
+  /** A request waits this long behind a queue of holders, none of which outlasts its lease. */
+  private static final Duration QUEUE_WAIT = Duration.ofSeconds(5);
+
   private final Schedule schedule;
   private final RunLog log;
   private final StoreSet stores;
@@ -45,7 +48,7 @@ final class PauseClock {
   /** Whether {@code actor} retries although no other actor has moved since its last attempt. */
   boolean allowsRetry(int actor) {
     return runsDuringPause(actor)
-        && elapsedTime.compareTo(schedule.pause()) <= 0
+        && elapsedTime.compareTo(getMaxWait()) <= 0
         && moveCount < MAX_MOVE_COUNT;
   }
 
@@ -62,7 +65,7 @@ final class PauseClock {
             .toList();
     timers.forEach(timer -> deadlines.putIfAbsent(timer.id(), elapsedTime.plus(timer.duration())));
     return timers.stream()
-        .filter(timer -> getDeadline(timer).compareTo(schedule.pause()) <= 0)
+        .filter(timer -> getDeadline(timer).compareTo(getMaxWait()) <= 0)
         .filter(
             timer ->
                 (timer.kind() != Gate.Timer.Kind.SLEEP
@@ -70,6 +73,10 @@ final class PauseClock {
                     || (allowsRetry(log.findActor(timer))
                         && moves.stream().noneMatch(move -> move.actor() == log.findActor(timer))))
         .min(Comparator.comparing(this::getDeadline));
+  }
+
+  private Duration getMaxWait() {
+    return schedule.pause().plus(QUEUE_WAIT);
   }
 
   private Duration getDeadline(Gate.Timer timer) {

@@ -34,6 +34,7 @@ final class RunLog {
   private final Set<String> performedKeys = new HashSet<>();
   private final Map<Long, Integer> actorsByDeliveryTrace = new HashMap<>();
   private final Map<Integer, Integer> operationCounts = new HashMap<>();
+  private final Set<Integer> startedActors = new HashSet<>();
 
   private final Map<EventId, String> assignedKeys = new HashMap<>();
   private final Map<String, Event> waitingCalls = new HashMap<>();
@@ -195,10 +196,17 @@ final class RunLog {
   }
 
   boolean hasCompleted(Schedule.Segment segment) {
+    if (segment.isStart()) {
+      return startedActors.contains(segment.actor());
+    }
     String stepKey = segment.lastStepKey();
     return stepKey == null
         ? countOperations(segment.actor()) >= segment.operationCount()
         : hasPerformed(stepKey);
+  }
+
+  void markStarted(int actor) {
+    startedActors.add(actor);
   }
 
   int countOperations(int actor) {

@@ -96,6 +96,17 @@ public record Schedule(
    * @param lastStepKey if not null, the segment ends with that operation instead
    */
   public record Segment(int actor, int operationCount, @Nullable String lastStepKey) {
+    private static final String START_KEY = "<start>";
+
+    /** Returns the segment that only sends the request of {@code actor}. */
+    public static Segment ofStart(int actor) {
+      return new Segment(actor, 0, START_KEY);
+    }
+
+    boolean isStart() {
+      return START_KEY.equals(lastStepKey);
+    }
+
     public Segment(int actor, int operationCount) {
       this(actor, operationCount, null);
     }

@@ -5,12 +5,17 @@ import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.config.Dependency;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Event;
+import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.protocol.http.RecordedResponse;
+import io.raceproof.replay.plan.Events;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Answers the calls of one run that repeat an idempotency key with the first one's receipt. Not
@@ -56,6 +61,14 @@ public final class RepeatedKeys {
     return receiptsByKey.getOrDefault(key.get(), outcome);
   }
 
+  public Set<String> collectKeys(Stream<Event> events) {
+    return events
+        .filter(event -> event.kind() == EventKind.CALL && Events.isHttpExchange(event))
+        .flatMap(event -> findKey(event).stream())
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns the key of {@code call}, if that is a declared effect which has one. */
   private Optional<String> findKey(Event call) {
     String target = call.operation().target();
     RecordedRequest request = RecordedRequest.decode(call.operation().request());

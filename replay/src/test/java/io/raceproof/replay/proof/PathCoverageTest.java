@@ -3,6 +3,8 @@ package io.raceproof.replay.proof;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.config.Declarations;
+import io.raceproof.protocol.config.Dependency;
+import io.raceproof.protocol.config.Glob;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.run.Run;
@@ -90,6 +92,32 @@ class PathCoverageTest {
             coverage.findDisjointChecks(
                 List.of(createRun(createSale(1, "stock:7"), createSale(2, "stock:7")))))
         .isEmpty();
+  }
+
+  @Test
+  void idempotencyKeysThatDifferedInProductionMustDifferInSomeRun() {
+    Dependency charge =
+        new Dependency(
+            new Glob("POST"),
+            new Glob("*/charges"),
+            Dependency.Kind.EFFECT,
+            new Dependency.IdempotencyKey(Dependency.IdempotencyKey.Location.FIELD, "key"),
+            /* repeatable= */ true);
+    Declarations declarations = new Declarations(List.of(charge), List.of(), List.of());
+    PathCoverage charges =
+        new PathCoverage(
+            TraceBuilder.planPair(createCharge(1, "a"), createCharge(2, "b"), declarations), null);
+    Run deduplicated = createRun(createCharge(1, "c"), createCharge(2, "c"));
+    Run repeated = createRun(createCharge(1, "c"), createCharge(2, "d"));
+
+    assertThat(charges.findUnrepeatedKeys(List.of(deduplicated))).isPresent();
+    assertThat(charges.findUnrepeatedKeys(List.of(deduplicated, repeated))).isEmpty();
+  }
+
+  private static TraceBuilder createCharge(long traceId, String key) {
+    return createRefusal(traceId)
+        .addCall(112, 115, "/charges?key=" + key, "{}")
+        .addAccess(120, AccessType.WRITE, "stock:7", 0);
   }
 
   private static PathCoverage createCoverage(TraceBuilder first, TraceBuilder second) {

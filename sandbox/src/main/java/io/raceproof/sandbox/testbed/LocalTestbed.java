@@ -10,6 +10,7 @@ import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.gate.Comparison;
+import io.raceproof.protocol.gate.RandomDraw;
 import io.raceproof.protocol.gate.ReplayEnvironment;
 import io.raceproof.protocol.gate.SideEffect;
 import io.raceproof.protocol.http.RecordedResponse;
@@ -74,6 +75,7 @@ public final class LocalTestbed implements Testbed {
   private Consumer<Comparison> comparisonListener = comparison -> {};
   private Runnable yieldAction = () -> {};
   private Map<Long, Duration> clockOffsets = Map.of();
+  private Map<Long, RandomDraw> randomDraws = Map.of();
 
   public LocalTestbed(
       TestbedSettings settings, StoreSet stores, ReaderSource startupCalls, BuildSelector builds)
@@ -214,6 +216,11 @@ public final class LocalTestbed implements Testbed {
   @Override
   public void setClockOffsets(Map<Long, Duration> offsetsByTrace) {
     clockOffsets = Map.copyOf(offsetsByTrace);
+  }
+
+  @Override
+  public void setRandomDraws(Map<Long, RandomDraw> drawsByTrace) {
+    randomDraws = Map.copyOf(drawsByTrace);
   }
 
   @Override
@@ -358,6 +365,7 @@ public final class LocalTestbed implements Testbed {
     runCount++;
     run = new RunState(recordedTraces, perturbation, waits::allocateGateId, stores);
     run.getValues().setClockOffsets(clockOffsets);
+    run.getValues().setRandomDraws(randomDraws);
     for (Origin origin : origins) {
       ServiceProcess process = pool.getProcess(origin);
       process.requireAlive();

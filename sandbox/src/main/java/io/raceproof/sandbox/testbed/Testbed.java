@@ -7,6 +7,7 @@ import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.finding.SandboxException;
 import io.raceproof.protocol.gate.Comparison;
+import io.raceproof.protocol.gate.RandomDraw;
 import io.raceproof.protocol.gate.SideEffect;
 import io.raceproof.protocol.run.Perturbation;
 import java.time.Duration;
@@ -46,6 +47,9 @@ public interface Testbed {
    * start time.
    */
   void setClockOffsets(Map<Long, Duration> offsetsByTrace);
+
+  /** From the next run, selects the unrecorded random numbers of recorded traces, by trace id. */
+  void setRandomDraws(Map<Long, RandomDraw> drawsByTrace);
 
   /**
    * Returns the catalog service at {@code target}, a {@code host:port}, if the address tells. It

@@ -8,6 +8,7 @@ import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.gate.AgentMessage;
+import io.raceproof.protocol.gate.RandomDraw;
 import io.raceproof.protocol.gate.TaskValues;
 import io.raceproof.protocol.run.Perturbation;
 import java.time.Duration;
@@ -37,6 +38,7 @@ final class ValueSupplier {
 
   private final Map<Long, Long> sleptNanosByTrace = new HashMap<>();
   private Map<Long, Duration> clockOffsets = Map.of();
+  private Map<Long, RandomDraw> randomDraws = Map.of();
 
   ValueSupplier(List<Trace> recordedTraces, Perturbation perturbation) {
     this.perturbation = perturbation;
@@ -67,6 +69,11 @@ final class ValueSupplier {
   /** See {@link Testbed#setClockOffsets}. */
   synchronized void setClockOffsets(Map<Long, Duration> offsetsByTrace) {
     clockOffsets = offsetsByTrace;
+  }
+
+  /** See {@link Testbed#setRandomDraws}. */
+  synchronized void setRandomDraws(Map<Long, RandomDraw> drawsByTrace) {
+    randomDraws = drawsByTrace;
   }
 
   /** Returns the time at which the live trace {@code traceId} starts, if it has a clock offset. */
@@ -114,7 +121,8 @@ final class ValueSupplier {
                 values == null
                     ? List.of()
                     : shiftReadings(values, offsetNanos, monotonicOffsetNanos),
-                perturbation));
+                perturbation,
+                randomDraws.getOrDefault(entry.position().traceId(), RandomDraw.DERIVED)));
       }
     }
     return Optional.empty();
