@@ -62,7 +62,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | C4 | Behind a backlog, a race that only a new caller makes harmful is `shed` | Open | None | Its signature is now `incomplete` instead of `refuted` (`UntestedClassTest`, [refuted-with-untested-classes](bugs/refuted-with-untested-classes.md)). The race is still not replayed |
 | C5 | A race is `refuted` if it needs a schedule that the search omits | Open | None | [further-actors](bugs/further-actors.md) |
 | C6 | A wrong fix is `fixed` if library code tests the Redis value that turns it off | Open | `entityhash` of `cases/verdicts` | [kill-switch](bugs/kill-switch.md). Fixed for a lookup in a list (`DecidingValuesTest`) |
-| C7 | A wrong fix is `fixed` if its lock's name is a digest of a per-instance setting | Open | None | |
+| C7 | A wrong fix is `fixed` if its lock's name is a digest of a per-instance setting | Fixed | `IncompleteFixIT` | [keys-of-an-instance](bugs/keys-of-an-instance.md) |
 | C8 | Reversed `POST` calls to a third party are `refuted` if they carry a computed value | Fixed | `ReversedReplacementTest` | [reversed-calls](bugs/reversed-calls.md) |
 | C9 | A race with a webhook is `refuted` if no id shows the webhook's cause | Open | `OutsideCausesTest` (`webhook-on-existing-record`) | [expected-order](bugs/expected-order.md). Fixed for an allocated id, and for a record that does not exist yet (`IssueOrderIT`) |
 | C10 | A race whose read and write are separate requests behind a hop that drops the context is `refuted` | Open | None | |
@@ -505,6 +505,12 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | lifecycle-9 | A refunded duplicate is reported if the reply has three ids before the charge's | Fixed | `WitnessLookupTest`, `finds/history/refund-with-many-reply-ids` | [refund-search-assumptions](bugs/refund-search-assumptions.md) |
 | restores-1 | After 32 words in one position of a path, a race there is only an anomaly | Fixed | `LocalTestbedIT`, `finds/operator/race-after-many-words` | [generalized-endpoint](bugs/generalized-endpoint.md) |
 | upgrades-7 | A double charge that waits 105 s in the queue before the switch to format 5 is only an anomaly | No possible fix | `open/operator/charge-queued-in-upgrade` | [refund-search-comes-too-late](bugs/refund-search-comes-too-late.md) |
+| maintenance-1 | A lock that fails with two waiters is `fixed`, and its races are then never reported | Fixed | `IncompleteFixIT`, `FindingLifecycleTest`, `finds/maintenance/wait-without-acquiring`, `finds/maintenance/poll-then-set`, `finds/maintenance/removed-lock-entry` | [locks-that-fail-in-a-queue](bugs/locks-that-fail-in-a-queue.md) |
+| maintenance-2 | An `UPDATE` that reads its own row from a snapshot is `fixed` and `refuted` | Fixed | `SqlClassifierTest`, `SqlStoreIT`, `finds/maintenance/self-join-increment`, `finds/maintenance/subquery-with-overdraft-check` | [reads-outside-the-model](bugs/reads-outside-the-model.md) |
+| maintenance-3 | A rotation of `redaction.key` gives a false report | Fixed | `CandidateAssemblyTest`, `StoreIdentityTrackerTest`, `finds/maintenance/double-click-in-key-rotation`, `finds/maintenance/redaction-key-rotation` | [two-redaction-keys](bugs/two-redaction-keys.md). Races between two keys are missed, with an alert |
+| maintenance-4 | An idempotency key that differs between instances is `fixed`, and its double charges are `refuted` | Fixed | `IncompleteFixIT`, `PathCoverageTest`, `finds/maintenance/key-with-local-sequence`, `finds/maintenance/key-with-port` | [keys-of-an-instance](bugs/keys-of-an-instance.md) |
+| maintenance-5 | A fallback without the guard is `fixed` | Fixed | `IncompleteFixIT`, `finds/maintenance/unguarded-second-attempt`, `finds/maintenance/lock-wait-fails-open`, `finds/maintenance/stale-lock-takeover` | [locks-that-fail-in-a-queue](bugs/locks-that-fail-in-a-queue.md). A wait of over 5 s is not tested |
+| maintenance-6 | A fix behind a random rollout is `fixed` | Fixed | `IncompleteFixIT`, `finds/maintenance/random-rollout` | [random-rollout](bugs/random-rollout.md) |
 
 ## Leads
 
@@ -548,7 +554,6 @@ These are suspicions from reading the code, or single observations without a con
 | Verdicts | The lost update of `schema-property` in `cases/finds/clients` is only an anomaly, even on a `business` key and on `16e159c7` |
 | Verdicts | Parsers that `CodeOwner` lacks, such as fastjson or Moshi, should act as in check-10. A header that names its host in words, or has unpadded Base64, should veto a report as in check-9 |
 | Verdicts | `IdempotencyKeys` joins nested matches in order, so a reordered batch may be a false report. Hosts that differ only in digits share their keys, so a double charge at two providers may be refuted |
-| Reruns | `SecondInstance.describeCommands` ignores calls, so an idempotency key with an unrecognized per-instance setting may be `fixed` |
 | Faults | Five of 15 fault scenarios failed on eight shared cores, one with an acknowledged race that had no finding. All passed with the same seeds on cores of their own |
 
 The testers did not run these:
