@@ -167,6 +167,7 @@ Each entry records one design decision or measurement: the problem, the options 
 - Reviews of the tests that changed after 16e159c7: [the agent](review-of-agent-tests.md), [the controller](review-of-controller-tests.md) and [verdicts](review-of-verdict-tests.md)
 - [Review of sampled classes and order-dependent stubs](review-of-sampling-and-stubs.md)
 - [Review of the tests that changed with the speed work and the report state](review-of-speed-and-report-tests.md)
+- [Review of the tests that changed after a593721b, and of the oracle's new rules](review-of-changed-tests.md)
 - [One pool for all tests](test-pool.md)
 - [One script starts every store](store-script.md)
 - [Known bugs without an entry of their own](remaining-rows.md)

@@ -1,0 +1,64 @@
+# Review of the tests that changed after `a593721b`, and of the oracle's new rules
+
+A model reviewer who wrote none of the changes read every removed or changed line of the tests, cases, corpus and benchmarks from `a593721b` to `@END@`, and five earlier changes that had no review.
+No test or case was deleted, no seed or timeout changed, and `corpus/recorded` is the same. `bin/score-corpus` gave 222 reproduced and 116 confirmed bugs, and no false report. No mutation was run.
+
+## Looser
+
+| Test | Change | What is now unchecked |
+|---|---|---|
+| `ReportPreviewTest.jobOfAPreviewPrecedesTheQueue…` | An expiring lease replaced the leader change | Nothing. **Restored:** it now runs with both, and passes |
+| Fault test: `DecisionClient` | With `--delay-commands`, status 400, 409 or 413 counts as an unacknowledged write. Without it they end the run again | The exemption holds for the whole run, not only for an overtaken command or empty controllers. No rule requires an acknowledged decision, so **a product that refuses all of them passes**. Only the summary's count shows it |
+| `RecheckTest.gapLeavesTheRefundUnknown…` | A gap in a service that never called the provider was expected to give an anomaly, and now a report. Its fake searcher decides whether a loss is a gap | The new expectation admits a false report, if a service's first call to the host is the lost refund. The README lists that, but no test fails for it. `WitnessLookupTest` covers the real decision, and no test joins both halves |
+| `SlicedCheckoutIT.provesARaceInLockstepWithUncertainClocks` | The clocks' uncertainty fell from ten minutes to 1 s, and each request starts 5 s before its first event. It also requires a proof from the slice | A deep proof whose requests may have started in either order. The former shape [passed without the fix](bugs/lockstep-requests-wait-for-each-other.md). `UncertainOrderIT` keeps its ten minutes |
+| `corpus/verify --flows` | Only the selected flows' jobs run. Failed API requests are repeated until the drain's timeout | A selection no longer runs beside the other flows' jobs, so it is lighter than before. A whole set is unchanged. An API that fails for minutes no longer fails the run |
+| `SlicedCheckoutIT.reportsAndRerunsARaceBesideALazyLoad` | Only its name and comment changed. It had claimed that the validation restarts a sibling | That restart, as before: the test never failed without it |
+
+## Changed expectations with a product reason
+
+| Test | Change | Verdict |
+|---|---|---|
+| `ReportPreviewTest`, two tests | A preview is posted without a schedule after three inconclusive replays instead of one | As strict. A new test covers the first replay, and `unminimized-preview` the remaining bug |
+| `EmitterSessionTest.issuedToken…` | A token in a value leaves an outline without values instead of a gap | Stricter. The gap is still asserted for a token in a key |
+| `LostLinkTest` | A request without a common id is a possible child instead of none | As strict, and it errs towards fewer reports |
+| `multivalue` of `cases/verdicts` | From a correct fix to a partial one | Stricter: it must stay reproduced |
+| `WitnessLookupTest` | `hasCaller` is gone with its test | As strict: three tests of gaps replace it |
+| `cases/groups.tsv` | Groups moved only from `open/` to passing, and no known outcome got worse | Stricter. @ZONE@ |
+
+## As strict or stricter
+
+| Test | Change |
+|---|---|
+| `RestoreTest` | Its client gets the remaining voter's address, which it had lacked. Two more cases, of which neither overrides the recovery |
+| Fault test: `RaceDriver` | The depth became a `CheckoutWorkload`. The dense one is still an option, so the default remains the lighter workload of W1 |
+| `ModelClient` | New operations. Branches travel in a response header that the oracle ignores |
+| `RecordedLaboratory`, `ModelLaboratory` | Branches are looked up by experiment. A recorded trial that lacks the experiment has none, so the [recorded corpus's gap](review-of-verdict-tests.md#the-ten-flows-that-were-recorded-again) also covers `AmpleQuantity` |
+| `bin/bench failover` | Its deferred classes and the cut-off fleet are back. The ledger's bounds use the planted events' own counts |
+| `ScheduleSearchTest` | The new opcode is left out of the generator, so each seed has its former program |
+| `ShownHarmTest`, `DivergentRepliesTest`, `OutsideWorkIT`, `ThresholdSearchIT`, `ConsumerDeclarationTest`, `ForeignRecordsTest`, `SimulatedCollector` | More inputs |
+| All others, and the harnesses of `slices`, `history` and `rollout` | Arguments, moved helpers, and options whose defaults keep the former workload |
+
+## A check that shows less than the list of bugs says
+
+`entityhash` of `cases/verdicts` is named as the case of C6, but is declared a correct fix. It passes on `fixed`, which is the bug.
+
+## The oracle's rules since `16e159c7`
+
+None names an application, a key or a route of the corpus or the cases. These assume a convention, or what an owner accepts. All are from reading.
+
+| Rule | Assumption | If it is wrong |
+|---|---|---|
+| `Receipts.namesResource`, `isPlainId` | The outermost `id`, or the last path segment without its `s` and with `_id`, names the charge. That is one style of API, in English | **A false report**, as changes-4 showed |
+| `Receipts.mayBeReceipt` | A shared value is a receipt only if its name ends in `id` or `location`, or it is long and neither a time nor a `status` | **A false report**, if one charge is named by a short `ref` and its replies differ in another field |
+| `ContentionBranches.collectUncontendedOutcomes` | A branch that a request takes alone on an ample quantity shows no contention | **A false report**, as changes-2 showed |
+| `OwnOutputs.copiesResults` | A stored word that a store returned is data, not a status | **A false report**: F2 |
+| `UntestedRepairs.findUntestedReader` | A request that reads only the key cannot repair it | **A false report**, as `open/slices/next-repair` shows |
+| `SpuriousRejections.ABORT` | The owner accepts a request that overlap alone rejects with status 408, 409, 412, 423, 425, 429 or 503, because its client repeats it | **A cleared race**, if no client does |
+| `SpuriousRejections.isLock` | A key that a request writes twice is a lock, so any 4xx or 5xx status but 401, 403, 404 and 410 after a lost claim on it is an abort | **A cleared race**, as for a row that is created and then updated, whose loser gets status 500 |
+| `MergedWorkItems.hasCumulativeEffect` | A job that only adds 1 keeps a statistic, and may run twice | **A cleared race**, if it counts stock or credits in units |
+| `IndirectRepairs` | A key without an id, or whose value is in another key's name, is a cache's generation. A prefix of letters, as in `v7`, is dropped | A repair is missed. It clears only after probes |
+| `Inputs`, `Question` | A request's word in a key is an id, unless the key has another id. Hosts that differ only in digits are one third party | A decision covers too much: C12 and changes-5 |
+| `Behavior` | A short number in a reply is a result code, not an id | An anomaly instead of a report |
+| `LostWrite.isReplacedSerially` | Of two overwritten cells, one that a serial order also overwrites is not the lost one | The proof names the other cell |
+
+`Annotations`, outside the oracle, has the same kind of rule: text that is sent to a charge is a note, and an amount or a flag is not. changes-1 showed its false report.
