@@ -23,7 +23,7 @@ No test or case was deleted, no seed or timeout changed, and `corpus/recorded` i
 | `LostLinkTest` | A request without a common id is a possible child instead of none | As strict, and it errs towards fewer reports |
 | `multivalue` of `cases/verdicts` | From a correct fix to a partial one | Stricter: it must stay reproduced |
 | `WitnessLookupTest` | `hasCaller` is gone with its test | As strict: three tests of gaps replace it |
-| `cases/groups.tsv` | Groups moved only from `open/` to passing, and no known outcome got worse | Stricter. @ZONE@ |
+| `cases/groups.tsv` | Groups moved only from `open/` to passing, and no known outcome got worse | Stricter, but `last-zone-samples` was promoted while history-10 was open. It failed in one run on four shared cores, with no gap and four races `pending`, so it is under `open/` again |
 
 ## As strict or stricter
 
@@ -44,7 +44,7 @@ No test or case was deleted, no seed or timeout changed, and `corpus/recorded` i
 
 ## The oracle's rules since `16e159c7`
 
-None names an application, a key or a route of the corpus or the cases. These assume a convention, or what an owner accepts. All are from reading.
+None names an application, a key or a route of the corpus or the cases. These assume a convention, or what an owner accepts. A consequence without a named test or case is from reading.
 
 | Rule | Assumption | If it is wrong |
 |---|---|---|
@@ -54,8 +54,8 @@ None names an application, a key or a route of the corpus or the cases. These as
 | `OwnOutputs.copiesResults` | A stored word that a store returned is data, not a status | **A false report**: F2 |
 | `UntestedRepairs.findUntestedReader` | A request that reads only the key cannot repair it | **A false report**, as `open/slices/next-repair` shows |
 | `SpuriousRejections.ABORT` | The owner accepts a request that overlap alone rejects with status 408, 409, 412, 423, 425, 429 or 503, because its client repeats it | **A cleared race**, if no client does |
-| `SpuriousRejections.isLock` | A key that a request writes twice is a lock, so any 4xx or 5xx status but 401, 403, 404 and 410 after a lost claim on it is an abort | **A cleared race**, as for a row that is created and then updated, whose loser gets status 500 |
-| `MergedWorkItems.hasCumulativeEffect` | A job that only adds 1 keeps a statistic, and may run twice | **A cleared race**, if it counts stock or credits in units |
+| `SpuriousRejections.isLock` | A key that a request writes twice is a lock, so any 4xx or 5xx status but 401, 403, 404 and 410 after a lost claim on it is an abort | **A cleared race**, as for a row that is created and then updated, whose loser gets status 500. `ShownHarmTest` (`twice-written-row`) shows it |
+| `MergedWorkItems.hasCumulativeEffect` | A job that only adds 1 keeps a statistic, and may run twice | **A cleared race**, if it counts stock or credits in units. `ShownHarmTest` (`unit-grant`) shows it |
 | `IndirectRepairs` | A key without an id, or whose value is in another key's name, is a cache's generation. A prefix of letters, as in `v7`, is dropped | A repair is missed. It clears only after probes |
 | `Inputs`, `Question` | A request's word in a key is an id, unless the key has another id. Hosts that differ only in digits are one third party | A decision covers too much: C12 and changes-5 |
 | `Behavior` | A short number in a reply is a result code, not an id | An anomaly instead of a report |

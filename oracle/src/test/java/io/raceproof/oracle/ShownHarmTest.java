@@ -152,6 +152,48 @@ class ShownHarmTest {
     omitsARefusedRequestOnlyIfItsStatusIsAnAbort(200, State.INCONCLUSIVE);
   }
 
+  @Test
+  @KnownBug("twice-written-row")
+  void clearsNoServerErrorAfterALostCreationOfARowThatIsThenUpdated() {
+    ModelLaboratory laboratory =
+        ModelLaboratory.of(
+            Map.of(),
+            "/save?account=a7&tab=",
+            List.of("1", "1"),
+            (client, tab) -> {
+              if (!ShopScenarios.passGuard(client, "creation")) {
+                return client.refuseRequest(500);
+              }
+              client.set("creation:a7", "active");
+              return "saved";
+            });
+
+    assertThat(Judgments.getState(laboratory.judgeInterleavings(Declarations.NONE)))
+        .isNotEqualTo(State.CLEARED);
+  }
+
+  @Test
+  @KnownBug("unit-grant")
+  void clearsNoItemThatTwoRequestsStoreIfAJobGrantsOneUnitForIt() {
+    ModelLaboratory laboratory =
+        ModelLaboratory.of(
+            Map.of(),
+            "/pay?account=a7&tab=",
+            List.of("1", "1"),
+            (client, tab) -> ShopScenarios.queuePayment(client));
+    laboratory.setJob(
+        "due:a7",
+        client -> {
+          if (client.getAndDelete("due:a7") != null) {
+            client.increment("vouchers:a7", 1);
+          }
+          return "done";
+        });
+
+    assertThat(Judgments.getState(laboratory.judgeInterleavings(Declarations.NONE)))
+        .isNotEqualTo(State.CLEARED);
+  }
+
   static ModelLaboratory createDeposits(Map<String, String> seed, String name) {
     return ModelLaboratory.of(
         seed,
