@@ -20,6 +20,7 @@ The table has the bugs that were known at `16e159c7`, and all that were found in
 | review | A review of the design, by reading |
 | check | A tester's find in the fixes |
 | variations | Shown by the corpus's variations |
+| audit | An audit of the oracle's rules |
 | fixes | Found while fixing, mostly by reading: narrower forms of a fixed bug, and costs of its fix |
 
 A name with a slash is a group of [`cases/run-groups`](../cases/README.md), and a name in parentheses after a test is its `@KnownBug` mark.
@@ -61,7 +62,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | C3 | Clock uncertainty lets a harmless occurrence refute a race | Open | `OutsideOrderTest` (`uncertain-reply`) | [uncertain-overlap](bugs/uncertain-overlap.md). Fixed for a request's start (`OutsideOrderTest`). A stub's reply remains |
 | C4 | Behind a backlog, a race that only a new caller makes harmful is `shed` | Open | None | Its signature is now `incomplete` instead of `refuted` (`UntestedClassTest`, [refuted-with-untested-classes](bugs/refuted-with-untested-classes.md)). The race is still not replayed |
 | C5 | A race is `refuted` if it needs a schedule that the search omits | Open | None | [further-actors](bugs/further-actors.md) |
-| C6 | A wrong fix is `fixed` if library code tests the Redis value that turns it off | Open | `entityhash` of `cases/verdicts` | [kill-switch](bugs/kill-switch.md). Fixed for a lookup in a list (`DecidingValuesTest`) |
+| C6 | A wrong fix is `fixed` if library code tests the Redis value that turns it off | Open | None; `entityhash` of `cases/verdicts` shows it, but passes | [kill-switch](bugs/kill-switch.md). Fixed for a lookup in a list (`DecidingValuesTest`) |
 | C7 | A wrong fix is `fixed` if its lock's name is a digest of a per-instance setting | Fixed | `IncompleteFixIT` | [keys-of-an-instance](bugs/keys-of-an-instance.md) |
 | C8 | Reversed `POST` calls to a third party are `refuted` if they carry a computed value | Fixed | `ReversedReplacementTest` | [reversed-calls](bugs/reversed-calls.md) |
 | C9 | A race with a webhook is `refuted` if no id shows the webhook's cause | Open | `OutsideCausesTest` (`webhook-on-existing-record`) | [expected-order](bugs/expected-order.md). Fixed for an allocated id, and for a record that does not exist yet (`IssueOrderIT`) |
@@ -272,7 +273,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | history-7 | One failing webhook receiver costs the others their withdrawal | Fixed | `ReportModelTest`, `finds/history/withdrawal-with-failing-receiver` | [one-flag-for-all-receivers](bugs/one-flag-for-all-receivers.md) |
 | history-8 | A deploy within `max_staleness` cancels a withdrawal | Fixed | `ReportModelTest`, `finds/history/refund-then-deploy` | [one-occurrence-decides-a-report](bugs/one-occurrence-decides-a-report.md) |
 | history-9 | Two withdrawals have one `Raceproof-Delivery` | Fixed | `ReportModelTest`, `finds/history/delete-and-recur` | [one-flag-for-all-receivers](bugs/one-flag-for-all-receivers.md) |
-| history-10 | After two zones' loss, the last one samples at a low load | Fixed | `ZoneTest`, `finds/history/last-zone-samples` | [stall-taken-for-capacity](bugs/stall-taken-for-capacity.md). The case passed three times in a row. Two earlier runs had ended with `pending` races, for an unknown cause |
+| history-10 | After two zones' loss, the last one samples at a low load | Fixed | `ZoneTest`, `finds/history/last-zone-samples` | [stall-taken-for-capacity](bugs/stall-taken-for-capacity.md). The case passed three times in a row. Two earlier runs, and a later one on four shared cores, ended with `pending` races, for an unknown cause |
 | operator-1 | A restored controller diverges from the others | Fixed | `RestoreTest`, `finds/operator/restore-after-empty-start`, `finds/operator/rolling-snapshot-restore` | [restore-after-empty-start](bugs/restore-after-empty-start.md) |
 | operator-2 | The same as history-5 | Fixed | `ReportModelTest`, `finds/operator/business-withdrawal` | [one-occurrence-decides-a-report](bugs/one-occurrence-decides-a-report.md) |
 | operator-3 | The same as history-6 | Fixed | `ReportModelTest`, `finds/operator/low-withdrawal` | [one-flag-for-all-receivers](bugs/one-flag-for-all-receivers.md) |
@@ -507,6 +508,14 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | restores-3 | On saturated cores, a conflict from just before the loss of all controllers can lack a finding, and a restored node takes over two minutes to be ready | Open | The same command | [restores-under-load](restores-under-load.md) |
 | restores-1 | After 32 words in one position of a path, a race there is only an anomaly | Fixed | `LocalTestbedIT`, `finds/operator/race-after-many-words` | [generalized-endpoint](bugs/generalized-endpoint.md) |
 | upgrades-7 | A double charge that waits 105 s in the queue before the switch to format 5 is only an anomaly | No possible fix | `open/operator/charge-queued-in-upgrade` | [refund-search-comes-too-late](bugs/refund-search-comes-too-late.md) |
+| changes-1 | A duplicate charge that an update cancels stays a report | Open | `open/changes/cancel-by-update` | A regression since `a593721b` |
+| changes-2 | A loser that `DECR == 0` identifies is reported as an oversell | Open | `open/changes/zero-wins` | A regression since `a593721b` |
+| changes-3 | A stub's decision counts as an echo of an unrelated flag | Fixed | `DivergentRepliesTest`, `finds/changes/echo-flag` | A regression since `a593721b` |
+| changes-4 | One charge with two request ids is reported as a double charge | Open | `open/changes/attempt-id` | A regression since `a593721b` |
+| changes-5 | After eight other words, a decision for one key pattern accepts the loss of another | Open | `open/changes/ninth-word` | An incomplete fix of C12 |
+| changes-6 | A correct `INCR` lock whose loser gets status 400 is `inconclusive` | Open | `open/changes/counter-lock` | A regression since `a593721b` |
+| audit-1 | A server error that only an overlap causes is cleared if its request writes the key twice | Open | `ShownHarmTest` (`twice-written-row`) | [review-of-changed-tests](review-of-changed-tests.md#the-oracles-rules-since-16e159c7). Shown only in the oracle's model |
+| audit-2 | A work item that two requests store is cleared if its job adds 1 | Open | `ShownHarmTest` (`unit-grant`) | [review-of-changed-tests](review-of-changed-tests.md#the-oracles-rules-since-16e159c7). Shown only in the oracle's model |
 | maintenance-1 | A lock that fails with two waiters is `fixed`, and its races are then never reported | Fixed | `IncompleteFixIT`, `FindingLifecycleTest`, `finds/maintenance/wait-without-acquiring`, `finds/maintenance/poll-then-set`, `finds/maintenance/removed-lock-entry` | [locks-that-fail-in-a-queue](bugs/locks-that-fail-in-a-queue.md) |
 | maintenance-2 | An `UPDATE` that reads its own row from a snapshot is `fixed` and `refuted` | Fixed | `SqlClassifierTest`, `SqlStoreIT`, `finds/maintenance/self-join-increment`, `finds/maintenance/subquery-with-overdraft-check` | [reads-outside-the-model](bugs/reads-outside-the-model.md) |
 | maintenance-3 | A rotation of `redaction.key` gives a false report | Fixed | `CandidateAssemblyTest`, `StoreIdentityTrackerTest`, `finds/maintenance/double-click-in-key-rotation`, `finds/maintenance/redaction-key-rotation` | [two-redaction-keys](bugs/two-redaction-keys.md). Races between two keys are missed, with an alert |

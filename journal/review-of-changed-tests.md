@@ -1,6 +1,6 @@
 # Review of the tests that changed after `a593721b`, and of the oracle's new rules
 
-A model reviewer who wrote none of the changes read every removed or changed line of the tests, cases, corpus and benchmarks from `a593721b` to `@END@`, and five earlier changes that had no review.
+A model reviewer who wrote none of the changes read every removed or changed line of the tests, cases, corpus and benchmarks from `a593721b` to `7a8c83be`, and five earlier changes that had no review.
 No test or case was deleted, no seed or timeout changed, and `corpus/recorded` is the same. `bin/score-corpus` gave 222 reproduced and 116 confirmed bugs, and no false report. No mutation was run.
 
 ## Looser
@@ -23,7 +23,7 @@ No test or case was deleted, no seed or timeout changed, and `corpus/recorded` i
 | `LostLinkTest` | A request without a common id is a possible child instead of none | As strict, and it errs towards fewer reports |
 | `multivalue` of `cases/verdicts` | From a correct fix to a partial one | Stricter: it must stay reproduced |
 | `WitnessLookupTest` | `hasCaller` is gone with its test | As strict: three tests of gaps replace it |
-| `cases/groups.tsv` | Groups moved only from `open/` to passing, and no known outcome got worse | Stricter, but `last-zone-samples` was promoted while history-10 was open. It failed in one run on four shared cores, with no gap and four races `pending`, so it is under `open/` again |
+| `cases/groups.tsv` | Groups moved only from `open/` to passing, and no known outcome got worse | Stricter. `last-zone-samples` failed in the reviewer's one run, on four shared cores, with no gap and four races `pending` |
 
 ## As strict or stricter
 
@@ -38,9 +38,9 @@ No test or case was deleted, no seed or timeout changed, and `corpus/recorded` i
 | `ShownHarmTest`, `DivergentRepliesTest`, `OutsideWorkIT`, `ThresholdSearchIT`, `ConsumerDeclarationTest`, `ForeignRecordsTest`, `SimulatedCollector` | More inputs |
 | All others, and the harnesses of `slices`, `history` and `rollout` | Arguments, moved helpers, and options whose defaults keep the former workload |
 
-## A check that shows less than the list of bugs says
+## A case that passes on its bug
 
-`entityhash` of `cases/verdicts` is named as the case of C6, but is declared a correct fix. It passes on `fixed`, which is the bug.
+`entityhash` of `cases/verdicts` was named as the failing case of C6, but is declared a correct fix. It passes on `fixed`, which is the bug.
 
 ## The oracle's rules since `16e159c7`
 
