@@ -82,8 +82,8 @@ public final class OutsideWorkScenarios {
       row.execute("SELECT pg_notify('charges', '#')");
     }
     if (scenario.startsWith("logged")) {
-      row.execute("INSERT INTO events (order_id) VALUES (#)");
-      row.execute("DELETE FROM events WHERE order_id = #");
+      row.execute("INSERT INTO @_events (order_id) VALUES (#)");
+      row.execute("DELETE FROM @_events WHERE order_id = #");
     }
     String guard = scenario.endsWith("-fixed") ? " AND status = 'open'" : "";
     if (row.execute("UPDATE @ SET status = 'paid' WHERE id = #" + guard).equals("0")) {

@@ -30,7 +30,8 @@ class OutsideWorkIT extends SqlFixFixture {
   private static final String ROUTINES =
       """
     CREATE TABLE leases (id BIGINT PRIMARY KEY, expires TIMESTAMPTZ NOT NULL);
-    CREATE TABLE events (id BIGSERIAL PRIMARY KEY, order_id BIGINT NOT NULL);
+    CREATE TABLE t_logged_events (id BIGSERIAL PRIMARY KEY, order_id BIGINT NOT NULL);
+    CREATE TABLE t_logged_fixed_events (id BIGSERIAL PRIMARY KEY, order_id BIGINT NOT NULL);
     CREATE FUNCTION has_ended(expires TIMESTAMPTZ) RETURNS boolean LANGUAGE sql STABLE RETURN expires < now();
     CREATE FUNCTION announce() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NOTIFY charges; RETURN NEW; END';
     CREATE TRIGGER announce AFTER UPDATE ON t_trigger FOR EACH ROW EXECUTE FUNCTION announce();
