@@ -1,6 +1,6 @@
 # Review of the tests that changed after `a593721b`, and of the oracle's new rules
 
-A model reviewer who wrote none of the changes read every removed or changed line of the tests, cases, corpus and benchmarks from `a593721b` to `64202f6f`, and five earlier changes that had no review.
+A model reviewer who wrote none of the changes read every removed or changed line of the tests, cases, corpus and benchmarks from `a593721b` to `62af5c8e`, and five earlier changes that had no review.
 No test or case was deleted, no seed or timeout was changed, and `corpus/recorded` is the same. `bin/score-corpus` gave 222 reproduced and 116 confirmed bugs, and no false report. No mutation was run.
 
 ## Looser
@@ -8,6 +8,7 @@ No test or case was deleted, no seed or timeout was changed, and `corpus/recorde
 | Test | Change | What is now unchecked |
 |---|---|---|
 | `LateConsumerIT` | After it had reported its correct twin under load, it waits until production's consumer polls. Its assertions, delays and timeouts are unchanged | **That failure was a real false report, and the edit removes its trigger.** The test's subject is the sandbox's consumer, so it was not restored. `WaitingAssemblyTest` (`unknown-consumer`) fails for [the cause](bugs/lagging-consumer.md), and no test of the whole system does |
+| `OutsideWorkIT`, scenario `logged` | After its correct twin was doubted under load, each of the two got its own table of events. The assertions are unchanged | A correct flow that shares its outbox table with concurrent requests of another |
 | `ReportPreviewTest.jobOfAPreviewPrecedesTheQueue…` | An expiring lease replaced the leader change | Nothing. **Restored:** it now runs with both, and passes |
 | Fault test: `DecisionClient` | With `--delay-commands`, status 400, 409 or 413 counts as an unacknowledged write. Without it they end the run again | The exemption holds for the whole run, not only for an overtaken command or empty controllers. No rule requires an acknowledged decision, so **a product that refuses all of them passes**. Only the summary's count shows it |
 | `RecheckTest.gapLeavesTheRefundUnknown…` | A gap in a service that never called the provider was expected to give an anomaly, and now a report. Its fake searcher decides whether a loss is a gap | The new expectation admits a false report, if a service's first call to the host is the lost refund. The README lists that, but no test fails for it. `WitnessLookupTest` covers the real decision, and no test joins both halves |
