@@ -241,3 +241,9 @@ The run had 1,700 live checkouts/s in 5.6 million events/s, and took 96 core-hou
 3. **No.** A zone with the leader and 12 collectors was cut off for 90 s. No window was incomplete, and no event was sampled out or dropped. It held no emitter.
 
 Exporting the anomalies' bundles before the machines were returned made each cause a replay of one minute on one machine.
+
+## Double charges at size
+
+### Question, written before the run
+
+Are double charges and oversells now reported among 400 services? The search for refunds has a new design, and the search for later repairs has been added to it. Neither has run beside 36 collectors. The layout is that of the run above, with another seed.
