@@ -232,6 +232,12 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | peak-8 | After a short stall, a saturated leader spends 90 s on TLS handshakes | Open | `bin/scale` | [handshake-storm](bugs/handshake-storm.md). Set-ups and handshakes are bounded (`ConnectionSetupTest`, `HandshakeQueueTest`). A stall at full size remains to be tried |
 | peak-9 | A zone's loss and its return make the fleet sample on idle collectors | Fixed | `AnalysisLagTest`, `AnalysisCostTest` | [catch-up-taken-for-overload](bugs/catch-up-taken-for-overload.md). Reproduced in the simulation |
 | peak-10 | On many machines, a real race's proof is not witnessed | Fixed | `WitnessGateTest`, `OperationOrderTest` | [shared-cache-miss-unwitnesses-a-proof](bugs/shared-cache-miss-unwitnesses-a-proof.md) |
+| peak-11 | Requests in lockstep are undecided because of clock uncertainty | Fixed | `SlicedCheckoutIT` | [lockstep-requests-wait-for-each-other](bugs/lockstep-requests-wait-for-each-other.md) |
+| peak-12 | A validation starts every process three times | Fixed | `DivergentRepliesTest` | [validation-restarts-every-process](bugs/validation-restarts-every-process.md) |
+| peak-13 | An omitted `EXPIRE` vetoes a real double use | Fixed | `AcceptanceTest` | [omitted-expire-looks-unacknowledged](bugs/omitted-expire-looks-unacknowledged.md) |
+| peak-14 | Among 400 services, a double charge is vetoed for over 512 readers | Open | `bin/scale` | [counter-has-a-reader-per-caller](bugs/counter-has-a-reader-per-caller.md). Fixed for counters |
+| peak-15 | The leader's one thread for later calls and writes is saturated at 1,700 checkouts/s | Open | `bin/scale` | [Reduced](peak.md#double-charges-at-size): no refund was unknown in the last run |
+| check-18 | Unexplained: under load, an exiting process lost its last command without a gap | Open | `AgentLifecycleIT` failed once at a load average of 150 | The exit's timeout of 3 s is suspected |
 | leader-1 | peak-1 on one machine | Fixed | `LeaderLoadTest`, `SlowLeaderTest`, `HeartbeatTimeoutTest` | [leader-collapse](bugs/leader-collapse.md) |
 | leader-2 | No alert while slow replies stop all windows | Fixed | `LeaderLoadTest` | [status-silent-on-stalled-windows](bugs/status-silent-on-stalled-windows.md) |
 | limits-1 | A hot row with 200 callers stops ingestion | Fixed | `HotRowTest`, `limits/hot-row` | [hot-row-callers](bugs/hot-row-callers.md) |

@@ -247,3 +247,12 @@ Exporting the anomalies' bundles before the machines were returned made each cau
 ### Question, written before the run
 
 Are double charges and oversells now reported among 400 services? The search for refunds has a new design, and the search for later repairs has been added to it. Neither has run beside 36 collectors. The layout is that of the run above, with another seed.
+
+### Answer
+
+**Not yet: neither double charge was.** The run of `5dac5b68` took 81 core-hours. It had 18 bugs in two waves, and a collector was destroyed between them. It ended about 200 s after the second wave.
+
+- 17 bugs were reproduced and 13 reported, after 9 to 174 s and a median of 92 s. No report was false, and no window was incomplete.
+- Both oversells and one of two coupons were reported, and no finding was left with an unknown refund. The leader's search thread was still busy in at least three of four stack samples, now with later writes.
+- One double charge's validation again found over 512 readers, so the counter was not the only such key. Its bundle does not name the key, which the worker now logs. The other was still pending at the end.
+- The other coupon had no proof, which was not examined. Two further anomalies are expected.

@@ -5,4 +5,4 @@
 - **Fix:** a unit increment has one example per handler. If the actors' own accesses make the counter inert, a request that only increments it is not probed. Jobs and other reads still are.
 - **Rejected:** skipping all readers of inert keys. A job that reads a log of charges can be the repair.
 - **Tests:** `ExampleServiceTest.keepsOneExampleOfACounterForAllCallersOfItsHandler` and `ReaderPathsTest.recognizesARequestThatOnlyCounts`.
-- **Open:** a key that is really read under over 512 endpoints still gives that veto.
+- **Open:** a key that is read under over 512 endpoints still gives that veto, as it did for the one double charge that the next such run validated.

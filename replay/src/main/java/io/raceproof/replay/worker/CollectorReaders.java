@@ -234,6 +234,7 @@ public final class CollectorReaders implements ReaderSource {
       }
       if (!traces.containsKey(offer.example.traceId())) {
         if (exampleCount == MAX_EXAMPLE_COUNT) {
+          LOGGER.warn("more than {} sites read {}", MAX_EXAMPLE_COUNT, site.keys().text());
           throw new SandboxException(
               "the affected keys have more than "
                   + MAX_EXAMPLE_COUNT

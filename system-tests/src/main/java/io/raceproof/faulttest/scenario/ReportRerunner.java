@@ -13,6 +13,7 @@ import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventId;
 import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Protocol;
+import io.raceproof.protocol.event.RedactionKeyIds;
 import io.raceproof.protocol.event.Trace;
 import io.raceproof.protocol.finding.Bundle;
 import io.raceproof.protocol.finding.BundleFile;
@@ -124,7 +125,13 @@ public final class ReportRerunner {
     int count = 0;
     for (EventId access : List.of(candidate.witness().first(), candidate.witness().second())) {
       Set<Event> sent =
-          clients.recorder().getSentEvents(access.traceId()).stream()
+          // A candidate does not keep the id of its emitters' redaction key.
+          RedactionKeyIds.removeIds(
+                  new Trace(
+                      access.traceId(),
+                      List.copyOf(clients.recorder().getSentEvents(access.traceId()))))
+              .events()
+              .stream()
               .map(ReportRerunner::maskRequestWords)
               .collect(Collectors.toSet());
       List<Event> stored =
