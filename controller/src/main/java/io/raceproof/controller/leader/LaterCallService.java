@@ -130,7 +130,10 @@ public final class LaterCallService {
       retryMicros.put(id, nowMicros + RETRY_INTERVAL_MICROS);
       List<LaterCalls> results = searchCalls(searcher, due);
       access.commitCommand(new StateCommand.SaveLaterCalls(id, results, nowMicros));
-      retryMicros.remove(id);
+      // Nor must one that stays due although all of its batches have arrived.
+      if (!due.complete || results.stream().allMatch(LaterCalls::complete)) {
+        retryMicros.remove(id);
+      }
     }
     return selected.isPresent();
   }

@@ -199,7 +199,7 @@ public record LaterCallSearch(
             .limit(MAX_ID_COUNT)
             .toList();
     if (OutsideCauses.listReplyIds(call).isEmpty() && entityIds.isEmpty()) {
-      return previous;
+      return previous.withCompletion(complete);
     }
     long searchedMicros = operations.readLogRange().nowMicros();
     Set<String> routes = new TreeSet<>(previous.routes());

@@ -452,6 +452,21 @@ class WitnessLookupTest {
     assertThat(PackedCandidate.of(candidate).repeatsCall()).isEqualTo(expected);
   }
 
+  /** The leader repeats a search until all of its results are complete. */
+  @Test
+  void completesTheResultOfACallWithoutAnIdToLookUp() throws IOException {
+    TraceBuilder notice =
+        new TraceBuilder(12, 0, 900).addCall(100, 200, "/v1/mails?order=71", "{}");
+    List<Event> calls = List.of(notice.getLastEvent());
+    Candidate candidate = TraceBuilder.createCandidate(createOrderCharge(11, 71, 100), notice);
+
+    assertThat(
+            new LaterCallSearch(collectors, candidate, createDeclarations())
+                .searchCalls(calls, List.of(), /* complete= */ true, List.of()))
+        .singleElement()
+        .matches(LaterCalls::complete);
+  }
+
   private Declarations createDeclarations() {
     return new Declarations(dependencies, List.of(), List.of(), maxStaleness);
   }
