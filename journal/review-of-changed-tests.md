@@ -50,7 +50,7 @@ None names an application, a key or a route of the corpus or the cases. These as
 
 | Rule | Assumption | If it is wrong |
 |---|---|---|
-| `Receipts.namesResource`, `isPlainId` | The outermost `id`, or the last path segment without its `s` and with `_id`, names the charge. That is one style of API, in English | **A false report**, as changes-4 showed |
+| `Receipts.namesResource`, `isPlainId` | The outermost `id`, or the last path segment without its `s` and with `_id`, names the charge. That is one style of API, in English | **A false report**, as changes-4 showed before [its fix](bugs/request-id-taken-for-receipt.md) |
 | `Receipts.mayBeReceipt` | A shared value is a receipt only if its name ends in `id` or `location`, or it is long and neither a time nor a `status` | **A false report**, if one charge is named by a short `ref` and its replies differ in another field |
 | `ContentionBranches.collectUncontendedOutcomes` | A branch that a request takes alone on an ample quantity shows no contention | **A false report**, as changes-2 showed |
 | `OwnOutputs.copiesResults` | A stored word that a store returned is data, not a status | **A false report**: F2 |
@@ -63,4 +63,4 @@ None names an application, a key or a route of the corpus or the cases. These as
 | `Behavior` | A short number in a reply is a result code, not an id | An anomaly instead of a report |
 | `LostWrite.isReplacedSerially` | Of two overwritten cells, one that a serial order also overwrites is not the lost one | The proof names the other cell |
 
-`Annotations`, outside the oracle, has the same kind of rule: text that is sent to a charge is a note, and an amount or a flag is not. changes-1 showed its false report.
+`Annotations`, outside the oracle, has the same kind of rule: text that is sent to a charge is a note, and an amount or a flag is not. changes-1 showed its false report, and [the fix](bugs/cancellation-taken-for-note.md) accepts only fields that are named as notes.

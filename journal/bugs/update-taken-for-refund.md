@@ -6,6 +6,6 @@
 - **Fix:** A declared `query` offsets nothing (`WitnessLookupTest.declaredQueryOffsetsNothing`).
 - **An undeclared update:** `POST /v1/charges/ID` follows one of two charges, exactly as a provider's cancellation at that path would. Whether the call names the stored id does not tell them apart, and the case has no undisputed charges to compare with.
   The provider's reply does: it shows the resource again. A call to the effect's own address that sends only text, and whose reply repeats every field of the effect's reply and adds only that text, offsets nothing (`WitnessLookupTest.updateOffsetsNothingIfItsReplyShowsTheChargeAsBefore`).
-- **Cost:** A provider that takes `{"action": "cancel"}` at that address, and still answers with the old status, would leave a report.
+- **Cost:** Accepting text in any field caused a [false report](cancellation-taken-for-note.md), so only fields that are named as notes count.
 - **What remains:** An update with a number or a flag, or a reply with a new timestamp, still counts as a possible offset unless it is declared a `query`.
 - **Case:** `finds/operator/charge-then-description` and `finds/proofs/status-query`.

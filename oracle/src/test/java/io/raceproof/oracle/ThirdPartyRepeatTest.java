@@ -54,6 +54,30 @@ class ThirdPartyRepeatTest {
   }
 
   @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "/requests | {'request_id':'req_77c1#','charge_id':'ch_8f3a2c0'} | ANOMALY",
+        "/requests | {'request_id':'req_77c1#','merchant_id':'m_48213'} | ANOMALY",
+        "/transactions | {'transaction_id':'tx_77c1#','charge':{'id':'ch_8f3a2c0'}} | ANOMALY",
+        "/payments | {'payment_id':'p_77c1#','merchant_id':'m_48213','charge_id':'ch_8f3a2c0'} | ANOMALY",
+        "/payments | {'payment_id':'p_77c1#','customerId':'c_48213'} | PROVEN"
+      })
+  void idNamedAfterTheRouteOutweighsOnlyTheIdOfAParty(String path, String reply, State expected) {
+    List<Judgment> judgments =
+        judgePayments(
+            (client, digit) -> {
+              if (client.get("order:o7").equals("due")) {
+                client.postWithReply("pay:80", path, "order=o7", "", toJson(reply, digit));
+                client.set("order:o7", "paid");
+              }
+              return "paid";
+            });
+
+    assertThat(Judgments.getState(judgments)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
   @CsvSource({"pay:80, pay:80", "pay-12:8080, pay-*:8080"})
   void outcomeNamesTheThirdPartyButNotItsInstance(String target, String expectedTarget) {
     List<Judgment> judgments =

@@ -45,7 +45,28 @@ class OutcomeTargetTest {
     assertThat(leader.state.getReports().listReports()).hasSize(1);
   }
 
-  private void replayDuplicate(String target) throws IOException {
+  @Test
+  void decisionWithAKeyTargetDoesNotCoverAnOutcomeWithoutOne() throws IOException {
+    replayDuplicate(OutcomeKey.KEY_TARGET_PREFIX + "order:gift:*");
+    acceptFinding();
+
+    replayDuplicate();
+
+    assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.CONFIRMED);
+  }
+
+  @Test
+  void decisionWithoutATargetCoversAnOutcomeWithAKeyTarget() throws IOException {
+    replayDuplicate();
+    acceptFinding();
+
+    replayDuplicate(OutcomeKey.KEY_TARGET_PREFIX + "order:gift:*");
+
+    assertThat(leader.getOnlyFinding().state()).isEqualTo(FindingState.BENIGN);
+    assertThat(leader.state.getReports().listReports()).hasSize(1);
+  }
+
+  private void replayDuplicate(String... targets) throws IOException {
     leader.reportWorker(TestLeader.WORKER, 1);
     leader.replayWitness(
         Samples.createAnomaly(1),
@@ -53,7 +74,7 @@ class OutcomeTargetTest {
             Samples.createAssessment("twice", 1, false, ProofKind.DUPLICATE_EFFECT)
                 .withOutcomeKey(
                     new OutcomeKey(
-                        "twice", "order:*", "POST /charges", List.of(), List.of(target)))));
+                        "twice", "order:*", "POST /charges", List.of(), List.of(targets)))));
   }
 
   private void acceptFinding() throws IOException {

@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -18,6 +19,10 @@ import java.util.regex.Pattern;
 /** Decides from its replies whether a third party performed each of several calls. */
 public final class Receipts {
   private static final Pattern ID_NAME = Pattern.compile("(.*[._])?(id|location)|.*I[dD]");
+  private static final Pattern PARTY_ID_NAME =
+      Pattern.compile("(?i)(.*\\.)?(merchant|account|customer)([._]?id)?");
+  private static final Pattern TRANSMISSION_NAME =
+      Pattern.compile("(request|attempt|call|trace)s?");
   private static final int MIN_RECEIPT_LENGTH = 8;
 
   private Receipts() {}
@@ -57,7 +62,8 @@ public final class Receipts {
   /**
    * Whether production accepted each call, and did not answer them with one and the same receipt.
    * Replies that share an id may differ in the id of their transmission, so only a different
-   * outermost {@code id} field, or id of the called resource, outweighs a shared one.
+   * outermost {@code id} field outweighs a shared one. A different id of the called resource
+   * outweighs only the shared id of a party, such as a merchant.
    */
   private static boolean haveOwnReceipts(List<OutsideCall> calls) {
     List<List<Leaf>> replies =
@@ -65,20 +71,22 @@ public final class Receipts {
     Predicate<Leaf> isShared = leaf -> replies.stream().allMatch(reply -> reply.contains(leaf));
     boolean identical = replies.stream().distinct().count() == 1;
     Set<String> echoedWords = calls.get(0).collectArgumentWords();
+    Optional<Leaf> ownId =
+        replies.get(0).stream()
+            .filter(
+                leaf ->
+                    (isPlainId(leaf) || namesResource(leaf, calls.get(0)))
+                        && !echoedWords.contains(leaf.value()))
+            .min(
+                Comparator.<Leaf>comparingInt(leaf -> leaf.getName().split("\\.", -1).length)
+                    .thenComparing(leaf -> !isPlainId(leaf)))
+            .filter(isShared.negate());
     return calls.stream().allMatch(call -> call.step().execution() == RunStep.Execution.RECORDED)
-        && (replies.get(0).stream()
-                .filter(
-                    leaf ->
-                        (isPlainId(leaf) || namesResource(leaf, calls.get(0)))
-                            && !echoedWords.contains(leaf.value()))
-                .min(
-                    Comparator.<Leaf>comparingInt(leaf -> leaf.getName().split("\\.", -1).length)
-                        .thenComparing(leaf -> !isPlainId(leaf)))
-                .filter(isShared.negate())
-                .isPresent()
+        && (ownId.filter(Receipts::isPlainId).isPresent()
             || replies.get(0).stream()
                 .filter(isShared)
                 .filter(leaf -> identical || mayBeReceipt(leaf))
+                .filter(leaf -> ownId.isEmpty() || !PARTY_ID_NAME.matcher(leaf.getName()).matches())
                 .flatMap(leaf -> Inputs.collectVariableWords(leaf.value()).stream())
                 .allMatch(word -> word.matches("0+|20[0-2]") || echoedWords.contains(word)));
   }
@@ -90,8 +98,9 @@ public final class Receipts {
   /** Whether {@code leaf} is named as {@code payment_id} is in a reply from {@code /payments}. */
   private static boolean namesResource(Leaf leaf, OutsideCall call) {
     String resource = normalizeName(Messages.getPath(call.getEvent()).replaceFirst(".*/(?=.)", ""));
-    return normalizeName(leaf.getName().replaceFirst(".*\\.", ""))
-        .equals(resource.replaceFirst("s$", "") + "id");
+    return !TRANSMISSION_NAME.matcher(resource).matches()
+        && normalizeName(leaf.getName().replaceFirst(".*\\.", ""))
+            .equals(resource.replaceFirst("s$", "") + "id");
   }
 
   private static String normalizeName(String name) {

@@ -90,8 +90,14 @@ public record OutcomeKey(
         targets.stream().filter(target -> !target.startsWith(KEY_TARGET_PREFIX)).toList());
   }
 
-  /** Whether the keys are equal, or differ only in that one names no targets. */
+  /**
+   * Whether this stored key stands for {@code other}: they are equal, or differ only in that one
+   * names no targets. A key target never stands for an outcome without one, which may be of any
+   * word.
+   */
   public boolean isSameOutcome(OutcomeKey other) {
-    return equals(other) || equals(other.withoutTargets()) || withoutTargets().equals(other);
+    return equals(other)
+        || equals(other.withoutTargets())
+        || (equals(withoutKeyTargets()) && withoutTargets().equals(other));
   }
 }

@@ -38,7 +38,7 @@ public record ProvenCauses(List<Long> hashes, Set<String> acceptedOutcomeIds) {
       return false;
     }
     OutcomeKey remainder = found.outcomeKey().withEndpoints(reported.outcomeKey().endpoints());
-    return !remainder.isSameOutcome(reported.outcomeKey()) && isAccepted(remainder);
+    return !reported.outcomeKey().isSameOutcome(remainder) && isAccepted(remainder);
   }
 
   boolean isAccepted(OutcomeKey outcome) {

@@ -5,7 +5,7 @@ import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.http.RecordedRequest;
 import io.raceproof.protocol.http.RecordedResponse;
 import io.raceproof.replay.plan.HttpFields;
-import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 
@@ -16,12 +16,16 @@ final class Annotations {
 
   private static final Pattern ABSENT_VALUE = Pattern.compile("|null");
 
+  /** Text in any other field, such as {@code state} or {@code action}, may cancel the effect. */
+  private static final Pattern NOTE_FIELD =
+      Pattern.compile("body\\.(description|notes?|memo|comment|metadata([.\\[].*)?)");
+
   private Annotations() {}
 
   /**
-   * Whether {@code later} sends only text to the resource {@code id} that {@code effect} created,
-   * and its reply repeats that of {@code effect}, apart from text that it adds itself. A reply that
-   * holds only the id shows nothing.
+   * Whether {@code later} sends only notes to the resource {@code id} that {@code effect} created,
+   * and its reply repeats that of {@code effect}, apart from those notes. A reply that holds only
+   * the id shows nothing.
    */
   static boolean isAnnotation(Event effect, String id, Event later) {
     RecordedRequest request = RecordedRequest.decode(later.operation().request());
@@ -35,10 +39,11 @@ final class Annotations {
     Map<String, String> before = HttpFields.parseResponse(effect);
     Map<String, String> after = HttpFields.parseResponse(later);
     Map<String, String> sent = HttpFields.parseRequest(later);
-    Collection<String> sentValues = sent.values();
-    return sent.keySet().stream().anyMatch(name -> name.startsWith("body."))
+    List<String> sentNames = sent.keySet().stream().filter(name -> !name.startsWith("/")).toList();
+    return !sentNames.isEmpty()
+        && sentNames.stream().allMatch(NOTE_FIELD.asMatchPredicate())
         && before.values().stream().anyMatch(value -> !value.equals(id) && !isAbsent(value))
-        && sentValues.stream()
+        && sent.values().stream()
             .noneMatch(value -> !value.equals(id) && AMOUNT_OR_FLAG.matcher(value).matches())
         && before.entrySet().stream()
             .allMatch(
@@ -52,7 +57,7 @@ final class Annotations {
             .allMatch(
                 field ->
                     field.getValue().equals(before.get(field.getKey()))
-                        || sentValues.contains(field.getValue()));
+                        || field.getValue().equals(sent.get(field.getKey())));
   }
 
   private static boolean isAbsent(String value) {
