@@ -514,11 +514,11 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | restores-3 | On saturated cores, a conflict from just before the loss of all controllers can lack a finding, and a restored node takes over two minutes to be ready | Open | The same command | [restores-under-load](restores-under-load.md) |
 | restores-1 | After 32 words in one position of a path, a race there is only an anomaly | Fixed | `LocalTestbedIT`, `finds/operator/race-after-many-words` | [generalized-endpoint](bugs/generalized-endpoint.md) |
 | upgrades-7 | A double charge that waits 105 s in the queue before the switch to format 5 is only an anomaly | No possible fix | `open/operator/charge-queued-in-upgrade` | [refund-search-comes-too-late](bugs/refund-search-comes-too-late.md) |
-| changes-1 | A duplicate charge that an update cancels stays a report | Open | `open/changes/cancel-by-update` | A regression since `a593721b` |
+| changes-1 | A duplicate charge that an update cancels stays a report | Fixed | `WitnessLookupTest`, `finds/changes/cancel-by-update` | [cancellation-taken-for-note](bugs/cancellation-taken-for-note.md) |
 | changes-2 | A loser that `DECR == 0` identifies is reported as an oversell | Open | `open/changes/zero-wins` | A regression since `a593721b` |
 | changes-3 | A stub's decision counts as an echo of an unrelated flag | Fixed | `DivergentRepliesTest`, `finds/changes/echo-flag` | A regression since `a593721b` |
-| changes-4 | One charge with two request ids is reported as a double charge | Open | `open/changes/attempt-id` | A regression since `a593721b` |
-| changes-5 | After eight other words, a decision for one key pattern accepts the loss of another | Open | `open/changes/ninth-word` | An incomplete fix of C12 |
+| changes-4 | One charge with two request ids is reported as a double charge | Fixed | `ThirdPartyRepeatTest`, `finds/changes/attempt-id` | [request-id-taken-for-receipt](bugs/request-id-taken-for-receipt.md) |
+| changes-5 | After eight other words, a decision for one key pattern accepts the loss of another | Fixed | `OutcomeTargetTest`, `finds/changes/ninth-word` | [decision-after-the-ninth-word](bugs/decision-after-the-ninth-word.md) |
 | changes-6 | A correct `INCR` lock whose loser gets status 400 is `inconclusive` | Open | `open/changes/counter-lock` | A regression since `a593721b` |
 | audit-1 | A server error that only an overlap causes is cleared if its request writes the key twice | Open | `ShownHarmTest` (`twice-written-row`) | [review-of-changed-tests](review-of-changed-tests.md#the-oracles-rules-since-16e159c7). Shown only in the oracle's model |
 | audit-2 | A work item that two requests store is cleared if its job adds 1 | Open | `ShownHarmTest` (`unit-grant`) | [review-of-changed-tests](review-of-changed-tests.md#the-oracles-rules-since-16e159c7). Shown only in the oracle's model |
