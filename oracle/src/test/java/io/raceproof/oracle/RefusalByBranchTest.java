@@ -66,6 +66,25 @@ class RefusalByBranchTest {
   }
 
   @ParameterizedTest
+  @CsvSource({
+    "number, true",
+    "document, true",
+    "element, true",
+    "call, true",
+    "result code, true",
+    "number, false",
+    "document, false",
+    "element, false",
+    "call, false"
+  })
+  void provesNoOversellThatGrantsOnlyTheDecrementToZero(String output, boolean recordsBranch) {
+    assertThat(
+            judgeSale(
+                (client, user) -> SaleScenarios.buyLastUnit(client, user, output, recordsBranch)))
+        .isEqualTo(State.ANOMALY);
+  }
+
+  @ParameterizedTest
   @CsvSource({"status, ANOMALY", "sequence, PROVEN"})
   void provesNoDoubleUseWhoseLoserGetsItsStatusWithoutABranch(String value, State expected) {
     assertThat(judgeSale((client, user) -> SaleScenarios.claimSeat(client, user, value)))
@@ -172,6 +191,20 @@ class RefusalByBranchTest {
       long remaining = client.increment("stock:s1", -1);
       client.takeBranch(2, test.equals("shortage") ? remaining < 0 : remaining == 0);
       return "{\"remaining\":" + remaining + "}";
+    }
+
+    static String buyLastUnit(
+        ModelClient client, String user, String output, boolean recordsBranch) {
+      if (client.takeBranch(1, client.getNumber("stock:s1") < 1)) {
+        return "sold out";
+      }
+      boolean granted = client.increment("stock:s1", -1) == 0;
+      if (recordsBranch) {
+        client.takeBranch(2, granted);
+      }
+      int code = granted ? 1 : 0;
+      emitCode(client, user, output, code);
+      return output.equals("result code") ? "{\"code\":" + code + "}" : "received";
     }
 
     static String claimSeat(ModelClient client, String user, String value) {

@@ -4,6 +4,8 @@ import io.raceproof.oracle.experiment.Branch;
 import io.raceproof.oracle.experiment.Experiment;
 import io.raceproof.oracle.outcome.Behavior;
 import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -24,24 +26,26 @@ record ContentionBranches(Comparison comparison) {
   boolean hasReaction() {
     return comparison
         .streamActors()
-        .anyMatch(actor -> new OwnOutputs(comparison, actor).hasChanges() && takesBranch(actor));
+        .anyMatch(
+            actor ->
+                new OwnOutputs(comparison, actor).hasChanges()
+                    && !collectNewOutcomes(actor).isEmpty());
   }
 
   /** Whether {@code actor} answers otherwise after such a branch. That undoes no effect. */
   boolean changesAnswer(int actor) {
-    return !comparison
-            .getSuspect()
-            .getBehavior(actor)
-            .answer()
-            .equals(comparison.getSoloBehavior(actor).answer())
-        && takesBranch(actor);
+    if (comparison
+        .getSuspect()
+        .getBehavior(actor)
+        .answer()
+        .equals(comparison.getSoloBehavior(actor).answer())) {
+      return false;
+    }
+    Set<Outcome> outcomes = collectNewOutcomes(actor);
+    return !outcomes.isEmpty() && !collectUncontendedOutcomes(actor).containsAll(outcomes);
   }
 
-  /**
-   * A test such as {@code left == 0} has a new outcome once a quantity is negative. That shows no
-   * contention if a request that runs alone on an ample quantity has it too.
-   */
-  private boolean takesBranch(int actor) {
+  private Set<Outcome> collectNewOutcomes(int actor) {
     Set<Long> traceIds =
         comparison
             .getSuspect()
@@ -59,9 +63,14 @@ record ContentionBranches(Comparison comparison) {
         .flatMap(run -> streamBranches(run.toExperiment()))
         .map(Outcome::of)
         .forEach(outcomes::remove);
-    return !outcomes.isEmpty() && !collectUncontendedOutcomes(actor).containsAll(outcomes);
+    return outcomes;
   }
 
+  /**
+   * A test such as {@code left == 0} has a new outcome once a quantity is negative. That shows no
+   * contention if a request that runs alone on an ample quantity has it too, unless that request
+   * also gets a changed field of the suspect run's answer.
+   */
   private Set<Outcome> collectUncontendedOutcomes(int actor) {
     Behavior alone = comparison.getSoloBehavior(actor);
     return new AmpleQuantity(comparison)
@@ -72,11 +81,20 @@ record ContentionBranches(Comparison comparison) {
                         .getObserver()
                         .tryRaw(experiment)
                         .filter(run -> run.getBehavior(actor).actions().equals(alone.actions()))
+                        .filter(run -> !repeatsChangedAnswer(run.getBehavior(actor), actor))
                         .isPresent())
             .stream()
             .flatMap(this::streamBranches)
             .map(Outcome::of)
             .collect(Collectors.toSet());
+  }
+
+  private boolean repeatsChangedAnswer(Behavior ample, int actor) {
+    Map<String, String> suspect = comparison.getSuspect().getBehavior(actor).answer();
+    Map<String, String> alone = comparison.getSoloBehavior(actor).answer();
+    return Stream.concat(suspect.keySet().stream(), alone.keySet().stream())
+        .filter(name -> !Objects.equals(suspect.get(name), alone.get(name)))
+        .anyMatch(name -> Objects.equals(suspect.get(name), ample.answer().get(name)));
   }
 
   private Stream<Branch> streamBranches(Experiment experiment) {

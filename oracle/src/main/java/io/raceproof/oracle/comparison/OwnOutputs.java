@@ -39,12 +39,27 @@ public record OwnOutputs(Comparison comparison, int actor) {
       return !changes.stream().filter(Cell::isState).allMatch(this::copiesResults);
     }
     return experiment
+            .flatMap(comparison.getObserver()::observeMasked)
+            .map(this::listChanges)
+            .filter(
+                remaining ->
+                    changes.stream()
+                        .allMatch(cell -> remaining.stream().anyMatch(cell::hasSameLocation)))
+            .isEmpty()
+        || recursWithoutContention(changes);
+  }
+
+  /**
+   * A status such as {@code left == 0} is equal for a loser and for an actor that runs alone on an
+   * ample quantity. A copy of the quantity or a sequence number is not. True if that run fails.
+   */
+  private boolean recursWithoutContention(List<Cell> changes) {
+    return new AmpleQuantity(comparison)
+        .createExperiment(comparison.getSoloRun(actor))
         .flatMap(comparison.getObserver()::observeMasked)
-        .map(this::listChanges)
         .filter(
-            remaining ->
-                changes.stream()
-                    .allMatch(cell -> remaining.stream().anyMatch(cell::hasSameLocation)))
+            ample ->
+                changes.stream().noneMatch(cell -> ample.agreesOn(cell, comparison.getSuspect())))
         .isEmpty();
   }
 
