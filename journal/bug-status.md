@@ -515,7 +515,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | restores-1 | After 32 words in one position of a path, a race there is only an anomaly | Fixed | `LocalTestbedIT`, `finds/operator/race-after-many-words` | [generalized-endpoint](bugs/generalized-endpoint.md) |
 | upgrades-7 | A double charge that waits 105 s in the queue before the switch to format 5 is only an anomaly | No possible fix | `open/operator/charge-queued-in-upgrade` | [refund-search-comes-too-late](bugs/refund-search-comes-too-late.md) |
 | changes-1 | A duplicate charge that an update cancels stays a report | Fixed | `WitnessLookupTest`, `finds/changes/cancel-by-update` | [cancellation-taken-for-note](bugs/cancellation-taken-for-note.md) |
-| changes-2 | A loser that `DECR == 0` identifies is reported as an oversell | Open | `open/changes/zero-wins` | A regression since `a593721b` |
+| changes-2 | A loser that `DECR == 0` identifies is reported as an oversell | Fixed | `RefusalByBranchTest`, `finds/changes/zero-wins` | [loser-of-the-last-unit](bugs/loser-of-the-last-unit.md) |
 | changes-3 | A stub's decision counts as an echo of an unrelated flag | Fixed | `DivergentRepliesTest`, `finds/changes/echo-flag` | A regression since `a593721b` |
 | changes-4 | One charge with two request ids is reported as a double charge | Fixed | `ThirdPartyRepeatTest`, `finds/changes/attempt-id` | [request-id-taken-for-receipt](bugs/request-id-taken-for-receipt.md) |
 | changes-5 | After eight other words, a decision for one key pattern accepts the loss of another | Fixed | `OutcomeTargetTest`, `finds/changes/ninth-word` | [decision-after-the-ninth-word](bugs/decision-after-the-ninth-word.md) |
