@@ -12,5 +12,5 @@
   So the agent counts additions to a map or set whose field some method iterates, copies or passes on. `OutsideWorkIT` has a map, a set and a cache, and the case is `pending-map`.
 - **A log's reader** (checkouts-3): Debezium's outbox deletes its row in the transaction that inserts it, so no cell shows two events. Such a row is a side effect too (`OutsideWorkIT`, and the case `log-outbox`).
 - **A third actor's own race:** `OutsideWorkIT` once doubted `t_logged_fixed` under load. The doubted witness paired a correct request with a faulty one on their common `events` row. Only if production reverses those writes does the prover add a third actor, here the second faulty request.
-  The two faulty requests then repeated their row, and the doubt went to the harmless pair. `Clearance` now skips the side effects of a run in which the third actor races on another key that both racers wrote in production, since that race has its own witness (`ThirdActorRaceTest`). All other runs of the search still count.
+  The two faulty requests then repeated their row, and the doubt went to the harmless pair. This was read from the failed run's witnesses and the planner. The test's scenarios now have a table each, which avoids that pair, but the product still assigns such a doubt to it. `Clearance` could skip a run in which the third actor races on another key, since that race has its own witness. That rule clears runs and has not been tried on such a witness, so it is not used.
 - **Left open:** A hand-over through a number or a library's own structure is not seen.
