@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Set;
 import net.sf.jsqlparser.expression.Expression;
 import net.sf.jsqlparser.expression.operators.relational.ExistsExpression;
+import net.sf.jsqlparser.parser.Node;
 import net.sf.jsqlparser.schema.Column;
 import net.sf.jsqlparser.schema.Table;
 import net.sf.jsqlparser.statement.select.FromItem;
@@ -50,8 +51,14 @@ final class ModelBuilder {
     return scan;
   }
 
-  int countQueries() {
-    return queries.size();
+  /** Adds the queries under {@code node} that are in clauses without a model, such as RETURNING. */
+  void addRemainingQueries(Node node, QueryScope scope) {
+    if (node.jjtGetValue() instanceof PlainSelect query && !queries.contains(query)) {
+      addQuery(query, scope, false);
+    }
+    for (int index = 0; index < node.jjtGetNumChildren(); index++) {
+      addRemainingQueries(node.jjtGetChild(index), scope);
+    }
   }
 
   void addJoin(JoinCondition join) {

@@ -1,7 +1,9 @@
 package io.raceproof.stores.sql.model;
 
 import java.util.regex.Pattern;
+import net.sf.jsqlparser.parser.CCJSqlParser;
 import net.sf.jsqlparser.parser.CCJSqlParserUtil;
+import net.sf.jsqlparser.parser.Node;
 import net.sf.jsqlparser.parser.ParseException;
 import net.sf.jsqlparser.statement.Statement;
 
@@ -28,10 +30,17 @@ final class SqlSyntax {
   private static final Pattern SOURCE_ALIAS =
       Pattern.compile("(?<=\\)) (\\w+)(?=, cast\\(|\\) as s on )");
 
+  record SyntaxTree(Statement statement, Node root) {}
+
   private SqlSyntax() {}
 
   /** In the result, each literal holds the index of its slot, from {@code firstSlotIndex}. */
   static Statement parseTemplate(String template, int firstSlotIndex) throws ParseException {
+    return parseTree(template, firstSlotIndex).statement();
+  }
+
+  /** As {@link #parseTemplate}, with the parser's nodes, which cover every clause. */
+  static SyntaxTree parseTree(String template, int firstSlotIndex) throws ParseException {
     String text =
         template.startsWith("merge ")
             ? SOURCE_ALIAS.matcher(template).replaceAll(" \"$1\"")
@@ -47,13 +56,20 @@ final class SqlSyntax {
       throw new ParseException("nesting depth " + depth + " exceeds " + MAX_NESTING_DEPTH);
     }
     try {
-      return CCJSqlParserUtil.newParser(sql).withAllowComplexParsing(false).Statement();
+      return runParser(sql, false);
     } catch (ParseException e) {
       if (depth > MAX_COMPLEX_NESTING_DEPTH) {
         throw e;
       }
-      return CCJSqlParserUtil.newParser(sql).withAllowComplexParsing(true).Statement();
+      return runParser(sql, true);
     }
+  }
+
+  private static SyntaxTree runParser(String sql, boolean allowComplexParsing)
+      throws ParseException {
+    CCJSqlParser parser =
+        CCJSqlParserUtil.newParser(sql).withAllowComplexParsing(allowComplexParsing);
+    return new SyntaxTree(parser.Statement(), parser.getASTRoot());
   }
 
   private static String numberSlots(String template, int firstSlotIndex) {

@@ -60,8 +60,6 @@ final class StatementParser {
           \\w+["`]?\\x20?\\(
           """);
 
-  private static final Pattern SELECT_KEYWORD = Pattern.compile("(?i)(?<![\\w$\"`.])select\\b");
-
   private static final Pattern USER_VARIABLE = Pattern.compile("(?i)set @\\w");
 
   /** MariaDB's prefix that sets variables for one statement. */
@@ -110,10 +108,10 @@ final class StatementParser {
     return UNKNOWN_FUNCTION.matcher(template).find() ? Kind.UNPARSED : Kind.SESSION;
   }
 
-  /** A model that lacked one of the template's queries would hide what that reads. */
   private StatementModel interpretTemplate(String template, int firstSlotIndex)
       throws ParseException {
-    Statement statement = SqlSyntax.parseTemplate(template, firstSlotIndex);
+    SqlSyntax.SyntaxTree tree = SqlSyntax.parseTree(template, firstSlotIndex);
+    Statement statement = tree.statement();
     if (statement instanceof Merge merge) {
       Optional<String> insert = MergeRewriter.toInsert(merge);
       if (insert.isPresent()) {
@@ -123,9 +121,11 @@ final class StatementParser {
     }
     StatementModel parsed =
         interpretStatement(statement, template.regionMatches(true, 0, "replace ", 0, 8));
-    return model.countQueries() < SELECT_KEYWORD.matcher(template).results().count()
-        ? StatementModel.ofKind(Kind.UNPARSED)
-        : parsed;
+    if (parsed.kind() == Kind.UNPARSED) {
+      return parsed;
+    }
+    model.addRemainingQueries(tree.root(), scope);
+    return model.build(parsed.kind(), parsed.insertedRows(), parsed.assignments());
   }
 
   private StatementModel interpretStatement(Statement statement, boolean replacesRows) {

@@ -269,12 +269,20 @@ class SqlClassifierTest {
   @ValueSource(
       strings = {
         "UPDATE a SET x = 1 WHERE id = 7 RETURNING (SELECT y FROM b)",
+        "INSERT INTO a (id) VALUES (7) RETURNING id, (SELECT y FROM b)",
         "DELETE FROM a WHERE id = 7 ORDER BY (SELECT y FROM b)",
-        "UPDATE a SET x = v.y FROM (VALUES ((SELECT y FROM b))) v (y) WHERE id = 7"
+        "UPDATE a SET x = v.y FROM (VALUES ((SELECT y FROM b))) v (y) WHERE id = 7",
+        "UPDATE a SET x = substring(x FROM (SELECT y FROM b)) WHERE id = 7",
+        "SELECT x FROM a LIMIT (SELECT y FROM b)",
+        "SELECT x FROM a OFFSET (SELECT y FROM b)",
+        "SELECT DISTINCT ON ((SELECT y FROM b)) x FROM a"
       })
-  void statementWithAnUnmodeledQueryIsUnparsed(String sql) {
-    assertThat(createExecution(sql, ONE_ROW).model().kind())
-        .isEqualTo(StatementModel.Kind.UNPARSED);
+  void subqueryInAnyClauseIsModeledWithItsStatement(String sql) {
+    StatementModel model = createExecution(sql, ONE_ROW).model();
+
+    assertThat(model.kind().name()).isEqualTo(sql.substring(0, sql.indexOf(' ')));
+    assertThat(model.scans()).hasSize(2);
+    assertThat(model.scans().get(1).readsColumn("y")).isTrue();
   }
 
   private List<String> classify(Kind kind, String sql, SqlResult result) {
