@@ -109,6 +109,9 @@ final class CredentialHeaders {
       cached = new CachedToken(secret, replaceText(secret, document));
       cookieTokens[slot] = cached;
     }
+    if (!cached.token.equals(secret)) {
+      document.tokenizer.markKeyUsed();
+    }
     return cached.token;
   }
 

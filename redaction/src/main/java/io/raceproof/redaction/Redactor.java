@@ -60,10 +60,10 @@ public final class Redactor {
     credentialHeaders = new CredentialHeaders();
   }
 
-  private Redactor(Redactor base, EntryCredentials credentials, boolean login) {
-    tokenizer = base.tokenizer;
+  private Redactor(Redactor base, String path, boolean login) {
+    tokenizer = base.tokenizer == null ? null : base.tokenizer.createChild();
     names = base.names;
-    this.credentials = credentials;
+    credentials = new EntryCredentials(path, tokenizer);
     this.login = login;
     forEntry = true;
     cleanTexts = base.cleanTexts;
@@ -75,13 +75,12 @@ public final class Redactor {
    * wherever that occurs.
    */
   public Redactor createForEntry() {
-    return new Redactor(this, new EntryCredentials("", tokenizer), false);
+    return new Redactor(this, "", false);
   }
 
   /** As {@link #createForEntry}, for a request. {@code path} has no query. */
   public Redactor createForRequest(String method, String path) {
-    Redactor redactor =
-        new Redactor(this, new EntryCredentials(path, tokenizer), Logins.isLogin(method, path));
+    Redactor redactor = new Redactor(this, path, Logins.isLogin(method, path));
     String pathToken = Logins.findPathToken(path);
     if (pathToken != null) {
       redactor.redactField("token", pathToken.getBytes(StandardCharsets.UTF_8));
@@ -99,7 +98,7 @@ public final class Redactor {
     return names;
   }
 
-  /** See {@link Tokenizer#getUsedKeyId}. */
+  /** See {@link Tokenizer#getUsedKeyId}. An entry's redactor counts only its own tokens. */
   public int getUsedKeyId() {
     return tokenizer == null ? RedactionKeyIds.NONE : tokenizer.getUsedKeyId();
   }

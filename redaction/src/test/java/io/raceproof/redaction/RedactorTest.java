@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.raceproof.protocol.event.RedactionKeyIds;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.testsupport.KnownBug;
 import java.io.ByteArrayInputStream;
@@ -36,6 +37,25 @@ class RedactorTest {
 
   private final Redactor redactor =
       new Redactor("key".getBytes(UTF_8), List.of("ssn", "home_address"));
+
+  @ParameterizedTest
+  @CsvSource({"x-contact, alice@example.com", "cookie, sid=abc123"})
+  void onlyEntriesWithATokenNameTheKey(String header, String value) {
+    // The second entry receives a short cookie's token from the cache.
+    for (int index = 0; index < 2; index++) {
+      Redactor entry = redactor.createForRequest("POST", "/subscribe");
+      assertThat(entry.redactHeader(header, value)).isNotEqualTo(value);
+      assertThat(entry.getUsedKeyId())
+          .isNotEqualTo(RedactionKeyIds.NONE)
+          .isEqualTo(redactor.getUsedKeyId());
+    }
+
+    for (Redactor entry :
+        List.of(redactor.createForRequest("POST", "/buy"), redactor.createForEntry())) {
+      entry.redactText("stock:7");
+      assertThat(entry.getUsedKeyId()).isEqualTo(RedactionKeyIds.NONE);
+    }
+  }
 
   @ParameterizedTest
   @CsvSource(

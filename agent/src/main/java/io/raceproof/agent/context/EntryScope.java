@@ -235,7 +235,13 @@ final class EntryScope implements EventHold {
 
   @Override
   public Event reviseEvent(Event event) {
-    return RedactionKeyIds.addId(scrubLateCredentials(event), getRedactor().getUsedKeyId());
+    Event scrubbed = scrubLateCredentials(event);
+    // A forked task may create the entry's first token after the entry's event is sent.
+    Redactor keySource =
+        event.kind() == EventKind.ENTRY && memory.hasForkedTasks()
+            ? AgentRuntime.getProcessRedactor()
+            : getRedactor();
+    return RedactionKeyIds.addId(scrubbed, keySource.getUsedKeyId());
   }
 
   private Event scrubLateCredentials(Event event) {

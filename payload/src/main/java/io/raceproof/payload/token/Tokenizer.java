@@ -34,6 +34,8 @@ public final class Tokenizer {
 
   private final int keyId;
 
+  private final @Nullable Tokenizer parent;
+
   private volatile boolean hasCreatedToken;
 
   public Tokenizer(byte[] key) {
@@ -47,6 +49,31 @@ public final class Tokenizer {
     byte[] sample = "redactionkeyidentity".getBytes(ISO_8859_1);
     permutation.permuteRange(sample, 0, sample.length);
     keyId = (int) Hashing.hashText(new String(sample, ISO_8859_1)) | 1;
+    parent = null;
+  }
+
+  private Tokenizer(Tokenizer parent) {
+    permutation = parent.permutation;
+    listener = parent.listener;
+    keyId = parent.keyId;
+    this.parent = parent;
+  }
+
+  /**
+   * Returns a tokenizer with the same key, whose {@link #getUsedKeyId} covers only its own tokens.
+   */
+  public Tokenizer createChild() {
+    return new Tokenizer(this);
+  }
+
+  /** Records, also in the parent, that a token was created or taken from a cache. */
+  public void markKeyUsed() {
+    if (!hasCreatedToken) {
+      hasCreatedToken = true;
+      if (parent != null) {
+        parent.markKeyUsed();
+      }
+    }
   }
 
   /** Returns a hash of a constant's token, or {@link RedactionKeyIds#NONE} before any token. */
@@ -68,9 +95,7 @@ public final class Tokenizer {
 
   public byte[] createToken(byte[] text, int start, int end) {
     reportSecret(text, start, end);
-    if (!hasCreatedToken) {
-      hasCreatedToken = true;
-    }
+    markKeyUsed();
     byte[] token = Arrays.copyOfRange(text, start, end);
     int length = token.length;
     int atIndex = Ascii.findText(token, 0, length, "@");

@@ -11,7 +11,7 @@ import java.util.Arrays;
  * <pre>other hints | key id (int32) | marker (int64)</pre>
  */
 public final class RedactionKeyIds {
-  /** The process has created no token yet, or its agent is of an earlier release. */
+  /** The entry has no token, or its agent is of an earlier release. */
   public static final int NONE = 0;
 
   private static final long MARKER = 0xff7ed4c7fe6b3e1dL;
