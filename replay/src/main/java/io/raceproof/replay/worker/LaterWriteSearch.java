@@ -124,8 +124,8 @@ public record LaterWriteSearch(
             write ->
                 !Events.isCertainlyBefore(
                     write.position().endMicros(), write, startMicros, lastWrite))
-        .flatMap(write -> write.accesses().stream())
-        .filter(repair::isRepair)
+        .flatMap(
+            write -> write.accesses().stream().filter(access -> repair.isRepair(write, access)))
         .forEach(access -> fields.add(access.resource().field()));
     // A log may delete batches during the lookups.
     boolean missedBatches =

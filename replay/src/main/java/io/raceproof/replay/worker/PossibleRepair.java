@@ -62,16 +62,14 @@ record PossibleRepair(RacedKey raced, Write example, Kind kind) {
             .flatMap(Write::streamWrites)
             .filter(write -> isAlike(write, raced.key()))
             .toList();
-    boolean refilled = writes.stream().anyMatch(write -> Messages.hasSafeMethod(getRoot(write)));
     List<PossibleRepair> repairs = new ArrayList<>();
     for (Write write : writes) {
       boolean refills =
-          refilled
-              || writes.stream()
+          write.access().type() == AccessType.DELETE
+              && writes.stream()
                   .anyMatch(
                       other ->
-                          other.trace().traceId() == write.trace().traceId()
-                              && other.access().type() != AccessType.DELETE);
+                          new PossibleRepair(raced, other, Kind.RECOMPUTATION).refillsKey(write));
       for (Kind kind : Kind.values()) {
         PossibleRepair repair = new PossibleRepair(raced, write, kind);
         if (!repair.isRaceItself()
@@ -150,7 +148,7 @@ record PossibleRepair(RacedKey raced, Write example, Kind kind) {
   }
 
   /** Whether production's later {@code write}, by this writer, is such a repair of the race. */
-  boolean isRepair(Access write) {
+  boolean isRepair(Event event, Access write) {
     if (write.type() != example.access().type()
         || !RacedKey.changesContent(write)
         || !(namesRacedKey()
@@ -163,7 +161,20 @@ record PossibleRepair(RacedKey raced, Write example, Kind kind) {
     }
     OptionalLong delta = RacedKey.computeDelta(write, raced.getFinalValue(write.resource()));
     Set<Long> racedDeltas = raced.collectDeltas();
-    return delta.isEmpty() || racedDeltas.isEmpty() || racedDeltas.contains(-delta.getAsLong());
+    if (delta.isEmpty()) {
+      return NumberChanges.mayReverse(event, write, raced);
+    }
+    return racedDeltas.isEmpty() || racedDeltas.contains(-delta.getAsLong());
+  }
+
+  /** Whether the example may restore a lost write after {@code deletion}. */
+  private boolean refillsKey(Write deletion) {
+    if (example.access().type() == AccessType.DELETE) {
+      return false;
+    }
+    return example.trace().traceId() == deletion.trace().traceId()
+        ? readsSource() || !readsKey()
+        : Messages.hasSafeMethod(getRoot(example)) && readsSource();
   }
 
   /** With {@code refills}, code is known that fills the key again after a deletion. */
@@ -213,14 +224,14 @@ record PossibleRepair(RacedKey raced, Write example, Kind kind) {
     return RacedKey.streamPatterns(example.trace(), AccessType::isRead).anyMatch(sources::contains)
         || example.trace().events().stream()
             .filter(event -> event.kind() == EventKind.CALL && Messages.hasSafeMethod(event))
-            .anyMatch(call -> isCalledByRace(call.operation().target()));
+            .anyMatch(call -> isWrittenByRace(call.operation().target()));
   }
 
-  private boolean isCalledByRace(String target) {
+  private boolean isWrittenByRace(String target) {
     return raced.traces().stream()
         .flatMap(trace -> trace.events().stream())
-        .anyMatch(
-            event -> event.kind() == EventKind.CALL && event.operation().target().equals(target));
+        .filter(event -> event.kind() == EventKind.CALL && !Messages.hasSafeMethod(event))
+        .anyMatch(call -> call.operation().target().equals(target));
   }
 
   /** Whether the example is a further update of other data that the race reads and writes. */

@@ -40,7 +40,7 @@ record RepairingWrites(
     List<LaterCalls> known,
     Candidate candidate) {
   static final String GAP_REASON =
-      " may have repaired the key, and the collectors no longer hold the writes of that time; the next occurrence will show it";
+      " may have repaired the key, and the collectors no longer hold the writes of that time, or hold too many to search; the next occurrence will show it";
 
   /** For work that may follow the race by itself. It is below the logs' retention. */
   private static final Duration AUTOMATIC_TIMEOUT = Duration.ofSeconds(60);

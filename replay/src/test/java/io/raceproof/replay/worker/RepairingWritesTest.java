@@ -197,6 +197,16 @@ class RepairingWritesTest implements CollectorDirectory, ExampleSource {
     assertThat(assessment.isWitnessed()).isEqualTo(witnessed);
   }
 
+  @Test
+  void truncatedSearchNamesTheNumberOfWritesAsItsReason() throws Exception {
+    addExample("request", "INCRBY item:ID 50 -> 49");
+    for (int index = 0; index < 40; index++) {
+      addLoggedWrite("request", "INCRBY item:ID 50 -> 49", "1002", SECOND + index * 1000L);
+    }
+
+    assertThat(awaitAssessment(Race.OVERSELL).unwitnessedReason()).contains("too many to search");
+  }
+
   private void addExample(String trigger, String commands) {
     exampleTraces.add(createWriter(trigger, commands, "1001", -9 * SECOND));
   }

@@ -88,6 +88,14 @@ public interface StoreDriver extends ServerDriver {
     return false;
   }
 
+  /**
+   * Returns the changes that the text of {@code write} may make to the numbers of {@code key}, or
+   * an empty list if they are unknown.
+   */
+  default List<NumberChange> listNumberChanges(Event write, Resource key) {
+    return List.of();
+  }
+
   /** Whether {@code command} waits until another client has added an element. */
   default boolean isBlockingRead(Event command) {
     return false;

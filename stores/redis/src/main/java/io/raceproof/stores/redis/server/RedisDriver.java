@@ -12,6 +12,7 @@ import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.stores.api.BrokerDriver;
 import io.raceproof.stores.api.Expiry;
+import io.raceproof.stores.api.NumberChange;
 import io.raceproof.stores.api.PrivateServer;
 import io.raceproof.stores.api.StoreAddress;
 import io.raceproof.stores.api.StoreDriver;
@@ -31,18 +32,24 @@ import io.raceproof.stores.redis.model.RedisText;
 import io.raceproof.stores.redis.model.RedisValue;
 import io.raceproof.stores.redis.model.Resp;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Replays Redis commands against a private Redis or Valkey server. */
 public final class RedisDriver implements StoreDriver, BrokerDriver {
+  /** The group is the command's name, if that is a literal. */
+  private static final Pattern SCRIPT_CALL =
+      Pattern.compile("\\.p?call\\b(?:\\s*\\(\\s*['\"](\\w+)['\"]\\s*,)?");
+
   private @Nullable ProxyLoop proxyLoop;
 
   @Override
@@ -140,6 +147,25 @@ public final class RedisDriver implements StoreDriver, BrokerDriver {
         .map(key -> RedisClassifier.createResource(command.operation().target(), key))
         .map(key -> Access.of(key, AccessType.READ))
         .toList();
+  }
+
+  /** Knows only a script whose body is in the request, and whose only write is DECR. */
+  @Override
+  public List<NumberChange> listNumberChanges(Event write, Resource key) {
+    List<RedisCommand> commands = RedisRequest.fromBytes(write.operation().request()).commands();
+    if (commands.size() != 1 || RedisScripts.findBodyIndex(commands.get(0)) != 0) {
+      return List.of();
+    }
+    Set<String> writeNames =
+        SCRIPT_CALL
+            .matcher(commands.get(0).getArgument(0).toUtf8())
+            .results()
+            .map(call -> Objects.requireNonNullElse(call.group(1), "").toUpperCase(Locale.ROOT))
+            .filter(name -> !name.equals("GET") && !name.equals("EXISTS"))
+            .collect(Collectors.toSet());
+    return writeNames.equals(Set.of("DECR"))
+        ? List.of(new NumberChange(key.field(), BigDecimal.valueOf(-1)))
+        : List.of();
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.raceproof.protocol.event.Operation;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.finding.SandboxException;
+import io.raceproof.stores.api.NumberChange;
 import io.raceproof.stores.api.PrivateServer;
 import io.raceproof.stores.api.SchemaRead;
 import io.raceproof.stores.api.StoreAddress;
@@ -24,11 +25,15 @@ import io.raceproof.stores.sql.model.SqlResult;
 import io.raceproof.stores.sql.model.SqlRoute;
 import io.raceproof.stores.sql.model.SqlSession;
 import io.raceproof.stores.sql.model.SqlValue;
+import io.raceproof.stores.sql.model.StatementModel;
+import io.raceproof.stores.sql.model.StatementModel.Assignment;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -205,6 +210,37 @@ public final class SqlDriver implements StoreDriver {
         .anyMatch(
             change ->
                 queries.stream().anyMatch(query -> SqlClassifier.mayChangeResult(change, query)));
+  }
+
+  /**
+   * Covers all rows of the table of {@code key}, and omits assignments of other values than
+   * numbers.
+   */
+  @Override
+  public List<NumberChange> listNumberChanges(Event write, Resource key) {
+    List<NumberChange> changes = new ArrayList<>();
+    for (Execution execution : BoundStatement.decodeExecutions(write.operation())) {
+      StatementModel model = execution.model();
+      if (!model.kind().isWrite()
+          || !model.getTarget().table().equals(SqlKeys.getTable(key.key()))) {
+        continue;
+      }
+      if (model.kind() != StatementModel.Kind.UPDATE) {
+        return List.of();
+      }
+      for (Assignment assignment : model.assignments()) {
+        SqlValue value = assignment.operand().getValue(execution.statement());
+        Optional<BigDecimal> number = value.toNumber();
+        if (assignment.mode() == Assignment.Mode.ADD) {
+          changes.add(new NumberChange(assignment.column(), number.orElse(null)));
+        } else if (assignment.mode() == Assignment.Mode.DERIVE
+            || !value.isKnown()
+            || number.isPresent()) {
+          changes.add(new NumberChange(assignment.column(), null));
+        }
+      }
+    }
+    return changes;
   }
 
   @Override
