@@ -5,12 +5,12 @@ The table has the bugs that were known at `16e159c7`, and all that were found in
 
 | State | Meaning | Rows |
 |---|---|---|
-| Fixed | The named test guards the fix | 251 |
-| Open | The named test or case is expected to fail, and a named command has shown the bug. A bug that is partly fixed is open, with what remains | 226 |
+| Fixed | The named test guards the fix | 265 |
+| Open | The named test or case is expected to fail, and a named command has shown the bug. A bug that is partly fixed is open, with what remains | 230 |
 | No possible fix | A journal entry shows that | 3 |
 | Scope | A [limit](../docs/limits.md) that breaks no promise | 11 |
 
-111 open rows have no failing test, case or command. Some rows are duplicates, and the README's [known issues](../README.md#known-issues) merge them.
+96 open rows have no failing test, case or command. Some rows are duplicates, and the README's [known issues](../README.md#known-issues) merge them.
 
 | Ids | Origin |
 |---|---|
@@ -520,6 +520,18 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | changes-4 | One charge with two request ids is reported as a double charge | Fixed | `ThirdPartyRepeatTest`, `finds/changes/attempt-id` | [request-id-taken-for-receipt](bugs/request-id-taken-for-receipt.md) |
 | changes-5 | After eight other words, a decision for one key pattern accepts the loss of another | Fixed | `OutcomeTargetTest`, `finds/changes/ninth-word` | [decision-after-the-ninth-word](bugs/decision-after-the-ninth-word.md) |
 | changes-6 | A correct `INCR` lock whose loser gets status 400 is `inconclusive` | Open | `open/changes/counter-lock` | A regression since `a593721b` |
+| repairs-1 | An oversell has no finding if its `UPDATE` returns a subquery | Fixed | `finds/repairs/returned-subquery` | A regression of the fix for maintenance-2 |
+| repairs-2 | Restocking another product by a second key makes an oversell an anomaly | Fixed | `finds/repairs/other-restock` | A regression of the fix for checkouts-4 and -5. [ordinary-write-taken-for-repair](bugs/ordinary-write-taken-for-repair.md) |
+| repairs-3 | A further SQL decrement, or a script that refuses a sale, makes an oversell an anomaly | Fixed | `finds/repairs/later-writeoff`, `finds/repairs/refused-script` | A regression of the fix for checkouts-4 and -5. [ordinary-write-taken-for-repair](bugs/ordinary-write-taken-for-repair.md) |
+| repairs-4 | A later deposit makes a lost debit an anomaly, if both ask one identity provider | Fixed | `finds/repairs/later-deposit` | A regression of the fix for checkouts-4 and -5. [ordinary-write-taken-for-repair](bugs/ordinary-write-taken-for-repair.md) |
+| repairs-5 | The checkout of a cart that lost an item makes that loss an anomaly | Fixed | `finds/repairs/later-checkout` | A regression of the fix for checkouts-4 and -5. [ordinary-write-taken-for-repair](bugs/ordinary-write-taken-for-repair.md) |
+| repairs-6 | 32 later writes of its key within `max_staleness` make an oversell an anomaly | Open | `open/repairs/busy-key` | A regression of the fix for checkouts-4 and -5. [ordinary-write-taken-for-repair](bugs/ordinary-write-taken-for-repair.md) |
+| repairs-7 | Instances with default redaction keys make a race without tokens `incomplete` | Fixed | `finds/repairs/two-default-keys` | A regression of the fix for maintenance-3 |
+| repairs-8 | A compensated oversell is reported if the compensating process is paused for 90 s or killed right after its write | Open | `open/repairs/late-repair`, `open/repairs/lost-repair` | The fix for checkouts-4 and -5 is incomplete |
+| repairs-9 | A race is reported although a recount repairs it, after a cancellation or in one SQL statement | Open | `open/repairs/recounted-cancel`, `open/repairs/sql-recount` | The fix for checkouts-4 and -5 is incomplete |
+| repairs-12 | An oversell is an anomaly after a restock of exactly its amount on another row, or a refused sale by `EVALSHA`. One statement that compensates two orders is not recognized | Open | None | Found by reading. [ordinary-write-taken-for-repair](bugs/ordinary-write-taken-for-repair.md) |
+| repairs-10 | One refund search repeats for ever, so that real double charges are withdrawn | Fixed | `WitnessLookupTest` | [one-search-starves-the-others](bugs/one-search-starves-the-others.md) |
+| repairs-11 | A third request's race leaves a harmless pair on a shared row `inconclusive` | Open | None | [work-outside-the-trace](bugs/work-outside-the-trace.md) |
 | audit-1 | A server error that only an overlap causes is cleared if its request writes the key twice | Open | `ShownHarmTest` (`twice-written-row`) | [review-of-changed-tests](review-of-changed-tests.md#the-oracles-rules-since-16e159c7). Shown only in the oracle's model |
 | audit-2 | A work item that two requests store is cleared if its job adds 1 | Open | `ShownHarmTest` (`unit-grant`) | [review-of-changed-tests](review-of-changed-tests.md#the-oracles-rules-since-16e159c7). Shown only in the oracle's model |
 | maintenance-1 | A lock that fails with two waiters is `fixed`, and its races are then never reported | Fixed | `IncompleteFixIT`, `FindingLifecycleTest`, `finds/maintenance/wait-without-acquiring`, `finds/maintenance/poll-then-set`, `finds/maintenance/removed-lock-entry` | [locks-that-fail-in-a-queue](bugs/locks-that-fail-in-a-queue.md) |

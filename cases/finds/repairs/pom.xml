@@ -1,0 +1,1 @@
+../proofs/pom.xml

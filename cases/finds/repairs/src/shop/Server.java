@@ -1,0 +1,1 @@
+../../../proofs/src/shop/Server.java
