@@ -12,7 +12,9 @@ import java.sql.SQLException;
 import java.util.List;
 import redis.clients.jedis.Jedis;
 
-/** A model-labelled flow. Its class name prefixes its URLs and its Redis keys, and names its table. */
+/**
+ * A model-labelled flow. Its class name prefixes its URLs and its Redis keys, and names its table.
+ */
 abstract class NamedFlow extends Flow {
   final String name = getClass().getSimpleName().toLowerCase();
 
@@ -24,22 +26,30 @@ abstract class NamedFlow extends Flow {
     Thread.sleep(300);
   }
 
-  /** Returns the first column of the first row, or 0 for a write. {@code @} stands for the table. */
+  /**
+   * Returns the first column of the first row, or 0 for a write. {@code @} stands for the table.
+   */
   long executeSql(String sql, Object... parameters) throws SQLException {
     try (Connection connection = DriverManager.getConnection(System.getenv("JDBC_URL"));
         PreparedStatement statement = connection.prepareStatement(sql.replace("@", name))) {
       for (int index = 0; index < parameters.length; index++) {
         statement.setObject(index + 1, parameters[index]);
       }
-      return statement.execute() && statement.getResultSet().next() ? statement.getResultSet().getLong(1) : 0;
+      return statement.execute() && statement.getResultSet().next()
+          ? statement.getResultSet().getLong(1)
+          : 0;
     }
   }
 }
 
-/** A lost debit. The identity provider names the user, and a later deposit adds to the wrong balance. */
+/**
+ * A lost debit. The identity provider names the user, and a later deposit adds to the wrong
+ * balance.
+ */
 final class LaterDeposit extends NamedFlow {
   private static String fetchUser(String body) throws IOException {
-    try (InputStream input = new URL(GATEWAY_URL + "/v1/whoami?login=" + getText(body, "login")).openStream()) {
+    try (InputStream input =
+        new URL(GATEWAY_URL + "/v1/whoami?login=" + getText(body, "login")).openStream()) {
       return getText(new String(input.readAllBytes(), UTF_8), "user");
     }
   }
@@ -62,7 +72,10 @@ final class LaterDeposit extends NamedFlow {
   }
 }
 
-/** A lost cart item. The checkout finds the cart through the session, orders its items and deletes it. */
+/**
+ * A lost cart item. The checkout finds the cart through the session, orders its items and deletes
+ * it.
+ */
 final class LaterCheckout extends NamedFlow {
   @Override
   Response handleRequest(Jedis redis, String id, String action, String body) throws Exception {
@@ -82,7 +95,10 @@ final class LaterCheckout extends NamedFlow {
       default -> {
         String cart = redis.get(key);
         delayWrite();
-        redis.set(key, cart.replace("]", (cart.length() > 2 ? "," : "") + "\"" + getText(body, "item") + "\"]"));
+        redis.set(
+            key,
+            cart.replace(
+                "]", (cart.length() > 2 ? "," : "") + "\"" + getText(body, "item") + "\"]"));
       }
     }
     return OK;
@@ -96,14 +112,23 @@ abstract class SqlOversell extends NamedFlow {
     int rowId = Integer.parseInt(id);
     switch (action) {
       case "create" -> executeSql("insert into @ values (?, ?, 1)", rowId, "sku-" + id);
-      case "restock" -> executeSql("update @ set quantity = quantity + ? where sku = ?", getNumber(body, "amount"), "sku-" + id);
-      case "writeoff" -> executeSql("update @ set quantity = quantity - ? where id = ?", getNumber(body, "amount"), rowId);
+      case "restock" ->
+          executeSql(
+              "update @ set quantity = quantity + ? where sku = ?",
+              getNumber(body, "amount"),
+              "sku-" + id);
+      case "writeoff" ->
+          executeSql(
+              "update @ set quantity = quantity - ? where id = ?",
+              getNumber(body, "amount"),
+              rowId);
       default -> {
         if (executeSql("select quantity from @ where id = ?", rowId) < 1) {
           return CONFLICT;
         }
         delayWrite();
-        executeSql("update @ set quantity = quantity - 1 where id = ?" + getReturningClause(id), rowId);
+        executeSql(
+            "update @ set quantity = quantity - 1 where id = ?" + getReturningClause(id), rowId);
       }
     }
     return OK;
@@ -122,7 +147,9 @@ final class ReturnedSubquery extends SqlOversell {
   /** The control's id is 7102. */
   @Override
   String getReturningClause(String id) {
-    return id.endsWith("2") ? " returning id" : " returning id, (select count(*) from @_ledger where account = @.id)";
+    return id.endsWith("2")
+        ? " returning id"
+        : " returning id, (select count(*) from @_ledger where account = @.id)";
   }
 }
 
@@ -160,7 +187,10 @@ final class RefusedScript extends RedisOversell {
   }
 }
 
-/** Correct: the gateway cancels the surplus order, and the handler recounts the stock from the orders. */
+/**
+ * Correct: the gateway cancels the surplus order, and the handler recounts the stock from the
+ * orders.
+ */
 final class RecountedCancel extends RedisOversell {
   @Override
   void adjustStock(Jedis redis, String id, String body) {
@@ -173,7 +203,9 @@ final class RecountedCancel extends RedisOversell {
   }
 }
 
-/** Correct: the balance is a copy of the ledger's sum, and an outside scheduler has it recomputed. */
+/**
+ * Correct: the balance is a copy of the ledger's sum, and an outside scheduler has it recomputed.
+ */
 final class SqlRecount extends NamedFlow {
   @Override
   Response handleRequest(Jedis redis, String id, String action, String body) throws Exception {
@@ -182,17 +214,26 @@ final class SqlRecount extends NamedFlow {
       case "create" -> executeSql("insert into @ values (?, ?, 1000)", rowId, "sku-" + id);
       case "recount" -> {
         if ("true".equals(getText(body, "control"))) {
-          long sum = executeSql("select coalesce(sum(amount), 0) from @_ledger where account = ?", rowId);
+          long sum =
+              executeSql("select coalesce(sum(amount), 0) from @_ledger where account = ?", rowId);
           executeSql("update @ set quantity = ? where id = ?", 1000 - sum, rowId);
         } else {
-          executeSql("update @ set quantity = 1000 - (select coalesce(sum(amount), 0) from @_ledger where account = ?) where id = ?", rowId, rowId);
+          executeSql(
+              "update @ set quantity = 1000 - (select coalesce(sum(amount), 0) from @_ledger where account = ?) where id = ?",
+              rowId,
+              rowId);
         }
       }
       default -> {
         long balance = executeSql("select quantity from @ where id = ?", rowId);
         delayWrite();
-        executeSql("insert into @_ledger values (?, ?, ?)", getText(body, "order"), rowId, getNumber(body, "amount"));
-        executeSql("update @ set quantity = ? where id = ?", balance - getNumber(body, "amount"), rowId);
+        executeSql(
+            "insert into @_ledger values (?, ?, ?)",
+            getText(body, "order"),
+            rowId,
+            getNumber(body, "amount"));
+        executeSql(
+            "update @ set quantity = ? where id = ?", balance - getNumber(body, "amount"), rowId);
       }
     }
     return OK;
@@ -208,7 +249,9 @@ final class RemoteCancel extends RedisOversell {
   }
 }
 
-/** An oversell whose requests hold nothing that is redacted. Only {@code adjust} gets an address. */
+/**
+ * An oversell whose requests hold nothing that is redacted. Only {@code adjust} gets an address.
+ */
 final class TwoHomes extends RedisOversell {
   @Override
   void adjustStock(Jedis redis, String id, String body) {
