@@ -144,6 +144,8 @@ public final class Scheduler {
     for (StoreState.Entry entry : replacements) {
       context.stores().replaceEntry(entry);
     }
+    boolean cold =
+        context.plan().liveSet().getOrigins().stream().anyMatch(context.testbed()::hasFreshProcess);
     context.testbed().beginRun(context.plan().recording().listTraces(), schedule.perturbation());
     try {
       MoveFinder finder = new MoveFinder(context, schedule, log);
@@ -158,7 +160,7 @@ public final class Scheduler {
           context.testbed().awaitQuiescence();
           finder.collectEvents();
         }
-        List<Move> moves = finder.listMoves();
+        List<Move> moves = cold ? finder.awaitMoves() : finder.listMoves();
         Optional<Move> move = selectMove(moves, schedule, log::hasCompleted);
         if (move.isEmpty()) {
           break;
