@@ -9,4 +9,5 @@
 - **Left open:** Why the run ends early is not shown. It stops where the process opens its first Redis connection, so the sandbox probably takes that wait for quiescence.
 - **Other doubts:** A probe with any other doubt, such as a message that no consumer took, is now repeated and then fails too (`ProbeRunnerTest.runWithAnotherDoubtIsNoResult`). A read that the recording does not cover is no doubt of a probe: it is sent to another entity's keys on purpose, so most probes have one.
 - **Seen again:** the rerun of a correct fix once ended with "did not answer in the sandbox", beside the whole test suite. 36 repetitions under load did not show it, so the cause is still inferred.
-  A run with a fresh process now waits up to 2 s in real time before it ends without a response. No test fails without that wait.
+- **Tried and undone (345ae726):** a run with a fresh process waited up to 2 s in real time before it ended without a response. In the only run of `RerunIT` with that wait, the wrong fix `backoff` exited 0.
+  Its real timer probably ended during the wait, which removed the doubt about its missing response. That cause is inferred too.

@@ -13,7 +13,6 @@ import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.sandbox.testbed.Gate;
 import io.raceproof.sandbox.testbed.Testbed;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -28,8 +27,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Lists what can happen next in one run, and how to make it happen. Not thread-safe. */
 final class MoveFinder {
-  private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(2);
-
   private static final int MIN_BUSY_WAIT_SLEEP_COUNT = 8;
 
   /**
@@ -281,23 +278,6 @@ final class MoveFinder {
   }
 
   /** A request whose branches are the actors can only answer if all of them run. */
-  /**
-   * As {@link #listMoves}, but waits in real time while there is none and a request lacks its
-   * response. A process that sets up its first connection can look quiescent.
-   */
-  List<Move> awaitMoves() throws IOException {
-    long startNanos = System.nanoTime();
-    List<Move> moves = listMoves();
-    while (moves.isEmpty()
-        && findUnansweredRoot().isPresent()
-        && System.nanoTime() - startNanos < RESPONSE_TIMEOUT.toNanos()) {
-      testbed.awaitQuiescence();
-      collectEvents();
-      moves = listMoves();
-    }
-    return moves;
-  }
-
   private Optional<Event> findUnansweredRoot() {
     List<Event> roots = plan.actors().roots();
     return IntStream.range(0, roots.size())

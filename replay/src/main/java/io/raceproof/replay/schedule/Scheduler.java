@@ -144,8 +144,6 @@ public final class Scheduler {
     for (StoreState.Entry entry : replacements) {
       context.stores().replaceEntry(entry);
     }
-    boolean cold =
-        context.plan().liveSet().getOrigins().stream().anyMatch(context.testbed()::hasFreshProcess);
     context.testbed().beginRun(context.plan().recording().listTraces(), schedule.perturbation());
     try {
       MoveFinder finder = new MoveFinder(context, schedule, log);
@@ -160,7 +158,7 @@ public final class Scheduler {
           context.testbed().awaitQuiescence();
           finder.collectEvents();
         }
-        List<Move> moves = cold ? finder.awaitMoves() : finder.listMoves();
+        List<Move> moves = finder.listMoves();
         Optional<Move> move = selectMove(moves, schedule, log::hasCompleted);
         if (move.isEmpty()) {
           break;
