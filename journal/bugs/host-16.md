@@ -10,6 +10,7 @@
 - **Cost.** A service appears in the roster only once it has used the network.
 - **Later settings.** The deferral first ended after 10 s, which a slow start passes. It now has no timeout, and Netty's native channels end it too. The collector's name is resolved past the JDK's cache,
   whose first use fixes its policy. The service's own first socket fixes `java.net.preferIPv4Stack` with or without the agent.
+- **Regression.** `Tokenizer` computed the id of the redaction key in its constructor, before `main`. That first MAC made the JVM ignore `java.net.preferIPv4Stack` again, which `StartupIT` showed twice in two runs. The id is now computed with the first token.
 - **Still open.** With credentials, the agent's handshake fixes settings such as `jdk.tls.disabledAlgorithms`, which a service may set after its first plain socket. The JDK keeps them in static final fields,
   so only a second TLS implementation in the agent would avoid that.
 - **Test.** `StartupIT`.

@@ -32,11 +32,9 @@ public final class Tokenizer {
 
   private final @Nullable Consumer<byte[]> listener;
 
-  private final int keyId;
-
   private final @Nullable Tokenizer parent;
 
-  private volatile boolean hasCreatedToken;
+  private volatile int usedKeyId = RedactionKeyIds.NONE;
 
   public Tokenizer(byte[] key) {
     this(key, null);
@@ -46,16 +44,12 @@ public final class Tokenizer {
   public Tokenizer(byte[] key, @Nullable Consumer<byte[]> listener) {
     permutation = new TextPermutation(key);
     this.listener = listener;
-    byte[] sample = "redactionkeyidentity".getBytes(ISO_8859_1);
-    permutation.permuteRange(sample, 0, sample.length);
-    keyId = (int) Hashing.hashText(new String(sample, ISO_8859_1)) | 1;
     parent = null;
   }
 
   private Tokenizer(Tokenizer parent) {
     permutation = parent.permutation;
     listener = parent.listener;
-    keyId = parent.keyId;
     this.parent = parent;
   }
 
@@ -68,17 +62,27 @@ public final class Tokenizer {
 
   /** Records, also in the parent, that a token was created or taken from a cache. */
   public void markKeyUsed() {
-    if (!hasCreatedToken) {
-      hasCreatedToken = true;
-      if (parent != null) {
-        parent.markKeyUsed();
-      }
+    if (usedKeyId != RedactionKeyIds.NONE) {
+      return;
     }
+    if (parent == null) {
+      usedKeyId = computeKeyId();
+    } else {
+      parent.markKeyUsed();
+      usedKeyId = parent.usedKeyId;
+    }
+  }
+
+  /** Must not run before the service's {@code main}: the first MAC fixes settings of the JDK. */
+  private int computeKeyId() {
+    byte[] sample = "redactionkeyidentity".getBytes(ISO_8859_1);
+    permutation.permuteRange(sample, 0, sample.length);
+    return (int) Hashing.hashText(new String(sample, ISO_8859_1)) | 1;
   }
 
   /** Returns a hash of a constant's token, or {@link RedactionKeyIds#NONE} before any token. */
   public int getUsedKeyId() {
-    return hasCreatedToken ? keyId : RedactionKeyIds.NONE;
+    return usedKeyId;
   }
 
   /** Whether a listener must see every original, so that no token may come from a cache. */
