@@ -5,8 +5,8 @@ The table has the bugs that were known at `16e159c7`, and all that were found in
 
 | State | Meaning | Rows |
 |---|---|---|
-| Fixed | The named test guards the fix | 265 |
-| Open | The named test or case is expected to fail, and a named command has shown the bug. A bug that is partly fixed is open, with what remains | 231 |
+| Fixed | The named test guards the fix | 266 |
+| Open | The named test or case is expected to fail, and a named command has shown the bug. A bug that is partly fixed is open, with what remains | 230 |
 | No possible fix | A journal entry shows that | 3 |
 | Scope | A [limit](../docs/limits.md) that breaks no promise | 11 |
 
@@ -238,7 +238,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | peak-14 | Among 400 services, a double charge is vetoed for over 512 readers | Open | `bin/scale` | [counter-has-a-reader-per-caller](bugs/counter-has-a-reader-per-caller.md). Fixed for counters |
 | peak-15 | The leader's one thread for later calls and writes is saturated at 1,700 checkouts/s | Open | `bin/scale` | [Reduced](peak.md#double-charges-at-size): no refund was unknown in the last run |
 | check-18 | Unexplained: under load, an exiting process lost its last command without a gap | Open | `AgentLifecycleIT` failed once at a load average of 150 | The exit's timeout of 3 s is suspected |
-| check-19 | Unexplained: a canary's finding was not `fixed` within ten minutes of its image's tag moving | Open | `ImageReplayIT` failed once, beside the whole suite | It passed alone, and `replay` cleared the failed run's bundle. The finding stayed an anomaly after a restart |
+| check-19 | `ImageReplayIT` expected `fixed` although a late proof had pinned the running old image | Fixed | `ImageReplayIT` | [late-proof-pins-the-old-image](bugs/late-proof-pins-the-old-image.md). The test was wrong |
 | leader-1 | peak-1 on one machine | Fixed | `LeaderLoadTest`, `SlowLeaderTest`, `HeartbeatTimeoutTest` | [leader-collapse](bugs/leader-collapse.md) |
 | leader-2 | No alert while slow replies stop all windows | Fixed | `LeaderLoadTest` | [status-silent-on-stalled-windows](bugs/status-silent-on-stalled-windows.md) |
 | limits-1 | A hot row with 200 callers stops ingestion | Fixed | `HotRowTest`, `limits/hot-row` | [hot-row-callers](bugs/hot-row-callers.md) |

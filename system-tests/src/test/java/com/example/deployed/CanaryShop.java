@@ -18,6 +18,9 @@ import redis.clients.jedis.params.SetParams;
  * is correct by itself. The arguments are its port, and a file that holds Redis's port.
  */
 public final class CanaryShop {
+  /** The test holds one release's first command until the other has sent its own. */
+  private static final int REDIS_TIMEOUT_MILLIS = 60_000;
+
   private CanaryShop() {}
 
   public static void main(String[] arguments) throws IOException {
@@ -39,7 +42,7 @@ public final class CanaryShop {
       throws IOException {
     String id = exchange.getRequestURI().getPath().replace("/buy/", "");
     int status = 409;
-    try (Jedis redis = new Jedis("127.0.0.1", redisPort)) {
+    try (Jedis redis = new Jedis("127.0.0.1", redisPort, REDIS_TIMEOUT_MILLIS)) {
       if (redis.set(lockName + ":" + id, "1", SetParams.setParams().nx()) != null) {
         long stock = Long.parseLong(redis.get("stock:" + id));
         Thread.sleep(100);

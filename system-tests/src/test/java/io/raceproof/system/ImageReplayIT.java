@@ -21,10 +21,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import redis.clients.jedis.Jedis;
+import redis.clients.jedis.args.ClientPauseMode;
 
 /** Two releases of one service run side by side, and the worker has only their images. */
 class ImageReplayIT extends ServiceFixture {
@@ -68,14 +67,11 @@ class ImageReplayIT extends ServiceFixture {
     startInstrumented("stock", listArguments("v2", canaryPort, "mirror.example.com:5000/stock:v2"));
     List.of(redisPort, servicePort, canaryPort).forEach(this::waitForPort);
 
-    AtomicInteger nextId = new AtomicInteger(1000);
+    // The leader may replay a second race after the tag has moved, and that proof would pin v1.
+    sendOneRace();
     awaitWhileRunning()
         .pollInterval(Duration.ofSeconds(1))
-        .until(
-            () -> {
-              sendRequests(nextId.incrementAndGet());
-              return !listReproduced().isEmpty();
-            });
+        .until(() -> !listReproduced().isEmpty());
 
     String id = listReproduced().get(0).required("id").asText();
     Path bundle = directory.resolve("race.bundle");
@@ -163,23 +159,30 @@ class ImageReplayIT extends ServiceFixture {
     return layout.addBlob(Files.readAllBytes(archive));
   }
 
-  private void sendRequests(int id) {
+  /** Redis holds the first command of each request until both have sent theirs. */
+  private void sendOneRace() {
     try (Jedis redis = new Jedis("127.0.0.1", redisPort)) {
-      redis.set("stock:" + id, "50");
+      redis.mset("stock:1", "50", "stock:2", "50", "stock:1000", "50");
+      // Each instance loads its classes before the race.
+      assertThat(List.of(sendRequest(servicePort, 1), sendRequest(canaryPort, 2)))
+          .map(CompletableFuture::join)
+          .containsOnly(204);
+      redis.clientPause(TIMEOUT.toMillis(), ClientPauseMode.WRITE);
+      List<CompletableFuture<Integer>> statuses =
+          List.of(sendRequest(servicePort, 1000), sendRequest(canaryPort, 1000));
+      awaitWhileRunning().until(() -> redis.info("clients").contains("blocked_clients:2"));
+      redis.clientUnpause();
+      assertThat(statuses).map(CompletableFuture::join).containsOnly(204);
     }
-    assertThat(
-            Stream.of(servicePort, canaryPort)
-                .map(port -> URI.create("http://127.0.0.1:" + port + "/buy/" + id))
-                .map(
-                    uri ->
-                        HttpRequest.newBuilder(uri)
-                            .POST(HttpRequest.BodyPublishers.noBody())
-                            .build())
-                .map(request -> client.sendAsync(request, HttpResponse.BodyHandlers.discarding()))
-                .toList())
-        .map(CompletableFuture::join)
-        .map(HttpResponse::statusCode)
-        .containsOnly(204);
+  }
+
+  private CompletableFuture<Integer> sendRequest(int port, int id) {
+    URI uri = URI.create("http://127.0.0.1:" + port + "/buy/" + id);
+    return client
+        .sendAsync(
+            HttpRequest.newBuilder(uri).POST(HttpRequest.BodyPublishers.noBody()).build(),
+            HttpResponse.BodyHandlers.discarding())
+        .thenApply(HttpResponse::statusCode);
   }
 
   private String getState(String id) throws IOException {
