@@ -47,7 +47,7 @@ public final class Driver {
       return;
     }
     if (arguments[0].equals("labels")) {
-      flows.forEach(flow -> System.out.println(flow.name + " " + flow.label));
+      flows.forEach(flow -> System.out.println(flow.name + " " + flow.label + " " + flow.group));
       return;
     }
     try {
