@@ -21,7 +21,8 @@ public record Catalog(List<Flow> flows, String group, Flow.Label label, Service 
       case "6" -> shop.set6.FlowSet.loadFlows();
       case "7" -> shop.set7.FlowSet.loadFlows();
       case "8" -> shop.set8.FlowSet.loadFlows();
-      default -> throw new IllegalArgumentException("SHOP_SET is " + number + "; expected 1 to 8");
+      case "9" -> shop.set9.FlowSet.loadFlows();
+      default -> throw new IllegalArgumentException("SHOP_SET is " + number + "; expected 1 to 9");
     };
   }
 }
