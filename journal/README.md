@@ -139,6 +139,7 @@ Each entry records one design decision or measurement: the problem, the options 
 - [Wrong refutations in blind set 6](blind-set-6-misses.md)
 - [Blind set 7](blind-set-7.md)
 - [Blind set 8](blind-set-8.md)
+- [Blind set 9](blind-set-9.md)
 - [First scores of fresh flows](fresh-flows.md)
 - [Onboarding public applications](public-applications.md)
 - [A second set of public applications](public-applications-2.md)
