@@ -2,7 +2,7 @@
 
 ## Problem
 
-Sets 1 to 8 have guided changes to the detector, so they no longer measure it. Their first scores also had no proxies in front of the services, although an order passes many more than four.
+Sets 1 to 8 have guided changes to the detector, so they no longer measure it. Without the proxies, their requests also pass few processes, while a real order passes many.
 
 ## How it was written
 
