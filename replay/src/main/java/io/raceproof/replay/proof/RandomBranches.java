@@ -62,9 +62,15 @@ record RandomBranches(Testbed testbed, StoreSet stores) {
     }
   }
 
+  /**
+   * An agent reports the branches after a request's last event with its next event, so they count
+   * for the next run of that actor. Only runs that follow one of the same actor are comparable.
+   */
   private boolean hasRandomBranch(ReplayPlan pair, int actor) {
-    return !findPath(pair, actor, RandomDraw.MINIMUM)
-        .equals(findPath(pair, actor, RandomDraw.MAXIMUM));
+    Optional<Path> firstMinimum = findPath(pair, actor, RandomDraw.MINIMUM);
+    Optional<Path> maximum = findPath(pair, actor, RandomDraw.MAXIMUM);
+    return !maximum.equals(firstMinimum)
+        && !maximum.equals(findPath(pair, actor, RandomDraw.MINIMUM));
   }
 
   /** Returns empty if {@code actor} cannot run alone. */
