@@ -3,6 +3,7 @@ package io.raceproof.system.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.raceproof.faulttest.cluster.Release;
 import io.raceproof.stores.api.StoreSet;
 import io.raceproof.system.LocalServers;
 import io.raceproof.system.sql.SqlFixture;
@@ -41,38 +42,42 @@ class SqlFixRerunIT extends SqlFixFixture {
       """;
 
   @Test
-  void clearsCorrectFixesAndNoBrokenOne() throws Exception {
-    Files.writeString(directory.resolve("shop.sql"), SCHEMA);
-    Path bundleDirectory = Files.createDirectory(directory.resolve("bundles"));
-    Map<String, Path> bundlesByTable = new HashMap<>();
-    try (StoreSet production =
-        SqlFixture.createStores(Files.createDirectory(directory.resolve("servers")))) {
-      url = LocalServers.startDatabase(production, "postgresql");
-      try (Connection connection = DriverManager.getConnection(url, "root", "")) {
-        connection.createStatement().execute(SCHEMA + ROWS);
-      }
-      startService(writeBuildConfiguration(""));
-      // Loads the SQL parser.
-      assertThat(sendRequest("version", 1).join()).isEqualTo(204);
-      List<String> scenarios = List.of("version", "guard", "lock", "flag", "claim");
-      sendRequests(scenarios, 2);
-      waitForVerdicts(scenarios, List.of(), "refuted");
-      for (JsonNode finding : listReproduced()) {
-        String id = finding.required("id").asText();
-        Path bundle = bundleDirectory.resolve(id + ".bundle");
-        assertThat(getExitStatus("export", id, "--output=" + bundle, getApiOption())).isZero();
-        bundlesByTable.put(
-            finding.required("resources").path(0).asText().split(":", -1)[0], bundle);
-      }
-      stopCluster();
-    }
+  void clearsCorrectFixes() throws Exception {
+    List<String> scenarios = List.of("version", "guard", "lock", "flag", "claim");
+    exportBundles(scenarios);
 
-    assertThat(rerunBundles(bundleDirectory, "fixed")).as("log in %s", directory).isZero();
+    int exitStatus =
+        runProcess(
+            "replay",
+            "env",
+            "RACEPROOF_SANDBOX_LOG=jobs",
+            Release.getCurrent().getScript(),
+            "replay",
+            directory.resolve("bundles"),
+            "--config=" + writeBuildConfiguration("fixed"));
+
+    assertThat(exitStatus).as("log in %s", directory).isZero();
+    // No fix draws a random number, so only a clock boundary may repeat a search.
+    assertThat(Files.readAllLines(directory.resolve("replay.log")))
+        .filteredOn(line -> line.contains("SliceSearch - WHOLE"))
+        .hasSizeBetween(scenarios.size(), 2 * scenarios.size());
+  }
+
+  @Test
+  void clearsNoBrokenFix() throws Exception {
+    Map<String, Path> bundlesByTable = exportBundles(List.of("version", "guard", "lock", "flag"));
+
     for (String table : List.of("t_version", "t_guard", "t_flag")) {
       assertThat(rerunBundles(bundlesByTable.get(table), "broken")).as(table).isEqualTo(3);
     }
     assertThat(rerunBundles(bundlesByTable.get("t_lock"), "absent-row")).isEqualTo(3);
-    Path flagBundle = bundlesByTable.get("t_flag");
+    checkRemedies(bundlesByTable.get("t_lock"));
+  }
+
+  @Test
+  void clearsNoLockThatExemptsATier() throws Exception {
+    Path flagBundle = exportBundles(List.of("flag")).get("t_flag");
+
     assertThat(
             List.of(
                 "tier-filter",
@@ -85,9 +90,42 @@ class SqlFixRerunIT extends SqlFixFixture {
                 "tier-filtered",
                 "entity-release"))
         .allSatisfy(build -> assertThat(rerunBundles(flagBundle, build)).isEqualTo(3));
+  }
+
+  @Test
+  void clearsLocksThatReadATier() throws Exception {
+    Path flagBundle = exportBundles(List.of("flag")).get("t_flag");
+
     assertThat(List.of("entity-lock", "entity-refusal", "copied-rank"))
         .allSatisfy(build -> assertThat(rerunBundles(flagBundle, build)).isZero());
-    checkRemedies(bundlesByTable.get("t_lock"));
+  }
+
+  /** Proves the races of {@code scenarios} on the racy build, and returns the bundles by table. */
+  private Map<String, Path> exportBundles(List<String> scenarios) throws Exception {
+    Files.writeString(directory.resolve("shop.sql"), SCHEMA);
+    Path bundleDirectory = Files.createDirectory(directory.resolve("bundles"));
+    Map<String, Path> bundlesByTable = new HashMap<>();
+    try (StoreSet production =
+        SqlFixture.createStores(Files.createDirectory(directory.resolve("servers")))) {
+      url = LocalServers.startDatabase(production, "postgresql");
+      try (Connection connection = DriverManager.getConnection(url, "root", "")) {
+        connection.createStatement().execute(SCHEMA + ROWS);
+      }
+      startService(writeBuildConfiguration(""));
+      // Loads the SQL parser.
+      assertThat(sendRequest("version", 1).join()).isEqualTo(204);
+      sendRequests(scenarios, 2);
+      waitForVerdicts(scenarios, List.of(), "refuted");
+      for (JsonNode finding : listReproduced()) {
+        String id = finding.required("id").asText();
+        Path bundle = bundleDirectory.resolve(id + ".bundle");
+        assertThat(getExitStatus("export", id, "--output=" + bundle, getApiOption())).isZero();
+        bundlesByTable.put(
+            finding.required("resources").path(0).asText().split(":", -1)[0], bundle);
+      }
+      stopCluster();
+    }
+    return bundlesByTable;
   }
 
   /** Applies each remedy that a rerun prints, until it decides. */
