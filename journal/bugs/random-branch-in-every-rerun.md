@@ -8,4 +8,4 @@
 - **Options:** Sending the comparisons when a task ends removes the shift itself. It also changes what threshold searches and probes see, so it needs a run of the whole corpus, and was not tried.
 - **Test:** `SqlFixRerunIT.clearsCorrectFixes` allows two searches for each bundle, where the log above has six. `IncompleteFixIT` still rejects the rollouts. `SqlFixRerunIT` is now four jobs, with the same builds and expectations.
 - **Cost:** One more run for each actor whose paths differ.
-- **Remains:** The search across a clock boundary is repeated whenever the fix reads a column that the recording lacks, since the probe's path is then unknown. A third of each search is real time, in which a paused lock holder lets the store's lock timeouts pass.
+- **Remains:** The search across a clock boundary is repeated whenever the fix reads a column that the recording lacks, since the probe's path is then unknown. About 40% of each search is real time, in which a paused lock holder lets the store's lock timeouts pass.

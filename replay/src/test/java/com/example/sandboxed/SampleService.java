@@ -14,6 +14,10 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Queue;
@@ -115,6 +119,7 @@ public final class SampleService {
       case "/hystrix" -> FrameworkCalls.runInHystrix(() -> callDependency("echo").join());
       case "/raced-delay" -> FrameworkCalls.raceAgainstDelay();
       case "/reactor-delay" -> FrameworkCalls.waitForDelay();
+      case "/database" -> queryDatabase(exchange.getRequestURI().getQuery());
       case "/call" -> callDependency("echo").join();
       case "/pooled" -> callAfterUsingPool();
       case "/https" -> sendRequest("https://gateway.invalid/echo").join();
@@ -134,6 +139,14 @@ public final class SampleService {
               .join();
       default -> throw new IllegalArgumentException(exchange.getRequestURI().getPath());
     };
+  }
+
+  private static String queryDatabase(String port) throws SQLException {
+    String url = "jdbc:postgresql://database.invalid:" + port + "/shop";
+    try (Connection connection = DriverManager.getConnection(url, "root", "");
+        ResultSet rows = connection.createStatement().executeQuery("SELECT 7")) {
+      return rows.next() ? rows.getString(1) : "";
+    }
   }
 
   private String callThroughPolledQueue() {

@@ -64,6 +64,18 @@ class LocalTestbedIT {
     assertThat(fixture.takeResponses()).containsExactly("IOException");
   }
 
+  /** Each port is another store, whose private server starts during the step. */
+  @Test
+  void stepOutlastsTheStartOfAPrivateServer() throws IOException {
+    TestbedFixture fixture = TestbedFixture.startRun(FIRST);
+
+    for (int index = 1; index <= 6; index++) {
+      fixture.injectRequest(FIRST, index, "/database?" + (7000 + index));
+
+      assertThat(fixture.takeResponses()).as("request %d", index).containsExactly("7");
+    }
+  }
+
   @Test
   void requestKeepsAnEndpointInWhichProductionTookAWordForAnId() throws IOException {
     TestbedFixture fixture = TestbedFixture.startRun(FIRST);

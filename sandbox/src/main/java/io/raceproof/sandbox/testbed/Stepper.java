@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -95,7 +96,7 @@ final class Stepper {
             || run.listCalls().stream().anyMatch(RoutedCall::isInTransit))
         && System.nanoTime() - startNanos < SILENT_STEP_TIMEOUT.toNanos()) {
       LockSupport.parkNanos(SILENT_STEP_POLL_INTERVAL.toNanos());
-      requireQuiescence(prepareDetector().awaitCompleteQuiescence(STEP_TIMEOUT));
+      awaitQuiescence(QuiescenceDetector::awaitCompleteQuiescence);
     }
     runWorkerJobs();
     // A consumer that pauses between polls goes on to its next poll.
@@ -312,7 +313,16 @@ final class Stepper {
   }
 
   private void awaitQuiescence() {
-    requireQuiescence(prepareDetector().awaitQuiescence(STEP_TIMEOUT));
+    awaitQuiescence(QuiescenceDetector::awaitQuiescence);
+  }
+
+  /** A {@code detection} counts only if no private server started during it. */
+  private void awaitQuiescence(BiPredicate<QuiescenceDetector, Duration> detection) {
+    long startCount;
+    do {
+      startCount = stores.awaitStartCount();
+      requireQuiescence(detection.test(prepareDetector(), STEP_TIMEOUT));
+    } while (stores.awaitStartCount() != startCount);
   }
 
   private void requireQuiescence(boolean quiescent) {

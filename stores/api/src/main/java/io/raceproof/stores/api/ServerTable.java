@@ -61,11 +61,19 @@ final class ServerTable {
     ServerKey root = findRoot(ServerKey.of(address));
     PrivateServer server = serversByRoot.get(root);
     if (server == null) {
-      server = StoreDrivers.getDriver(address.protocol()).startServer(address, environment);
-      serversByRoot.put(root, server);
-    } else if (idleRoots.remove(root)) {
-      server.deriveSeed(List.of(), event -> false).resetStores();
+      ServerDriver driver = StoreDrivers.getDriver(address.protocol());
+      PrivateServer started =
+          environment.starts().runStart(() -> driver.startServer(address, environment));
+      serversByRoot.put(root, started);
+      return started;
     }
+    return idleRoots.remove(root)
+        ? environment.starts().runStart(() -> clearServer(server))
+        : server;
+  }
+
+  private static PrivateServer clearServer(PrivateServer server) throws IOException {
+    server.deriveSeed(List.of(), event -> false).resetStores();
     return server;
   }
 

@@ -52,6 +52,7 @@ public final class StoreSet implements Closeable {
   private static final int MAX_EAGER_SERVER_COUNT = 8;
 
   private final ServerTable servers;
+  private final ServerStarts starts;
   private StoreNames names;
   private ClockSetting clockSetting = ClockSetting.NONE;
   private List<Event> witnessEvents = List.of();
@@ -59,6 +60,7 @@ public final class StoreSet implements Closeable {
 
   public StoreSet(StoreEnvironment environment) {
     servers = new ServerTable(environment);
+    starts = environment.starts();
     names = new StoreNames(servers::findRoot);
   }
 
@@ -218,6 +220,11 @@ public final class StoreSet implements Closeable {
         .flatMapToLong(server -> server.findProcessId().stream())
         .boxed()
         .toList();
+  }
+
+  /** As {@link ServerStarts#awaitCount}. */
+  public long awaitStartCount() {
+    return starts.awaitCount();
   }
 
   /** Starts the server that {@code operation} addresses, and makes it ready for that operation. */

@@ -101,7 +101,10 @@ final class SqlStore implements PrivateStore {
       databasesByAlias.put(alias, identity.database());
     }
     if (server == null) {
-      server = startServer(identity.dialect(), recordedServer.product());
+      server =
+          environment
+              .starts()
+              .runStart(() -> startServer(identity.dialect(), recordedServer.product()));
     }
     try {
       for (SqlSession.Setting setting : recordedServer.settings()) {
