@@ -237,7 +237,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | peak-13 | An omitted `EXPIRE` vetoes a real double use | Fixed | `AcceptanceTest` | [omitted-expire-looks-unacknowledged](bugs/omitted-expire-looks-unacknowledged.md) |
 | peak-14 | Among 400 services, a double charge is vetoed for over 512 readers | Open | `bin/scale` | [counter-has-a-reader-per-caller](bugs/counter-has-a-reader-per-caller.md). Fixed for counters |
 | peak-15 | The leader's one thread for later calls and writes is saturated at 1,700 checkouts/s | Open | `bin/scale` | [Reduced](peak.md#double-charges-at-size): no refund was unknown in the last run |
-| check-18 | Unexplained: under load, an exiting process lost its last command without a gap | Open | `AgentLifecycleIT` failed once at a load average of 150 | The exit's timeout of 3 s is suspected |
+| check-18 | Under load, `AgentLifecycleIT` missed an exiting process's last command | Fixed | `AgentLifecycleIT` | [exit-without-a-last-seal](bugs/exit-without-a-last-seal.md). The test was wrong. The cause of that run is inferred |
 | check-19 | `ImageReplayIT` expected `fixed` although a late proof had pinned the running old image | Fixed | `ImageReplayIT` | [late-proof-pins-the-old-image](bugs/late-proof-pins-the-old-image.md). The test was wrong |
 | leader-1 | peak-1 on one machine | Fixed | `LeaderLoadTest`, `SlowLeaderTest`, `HeartbeatTimeoutTest` | [leader-collapse](bugs/leader-collapse.md) |
 | leader-2 | No alert while slow replies stop all windows | Fixed | `LeaderLoadTest` | [status-silent-on-stalled-windows](bugs/status-silent-on-stalled-windows.md) |
@@ -466,7 +466,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | check-12 | A double charge is only an anomaly if its replies share a merchant's id | Fixed | `ThirdPartyRepeatTest`, `finds/slices/merchant-id` | [shared-id-is-one-receipt](bugs/shared-id-is-one-receipt.md) |
 | check-13 | No test covers the choice of the leader's bulk queues, `CpuSaturation`, or the analysis backlog's bound in seconds | Open | None | [review-of-controller-tests](review-of-controller-tests.md). `BulkRoutesTest` and `CpuMeasurementTest` cover the first two. The bound in seconds remains |
 | check-14 | A reader's probe that gets no response gives a false report | Fixed | `ProbeRunnerTest` | [unanswered-probe](bugs/unanswered-probe.md) |
-| check-15 | A run may end while a process opens its first store connection | Open | None | [unanswered-probe](bugs/unanswered-probe.md) |
+| check-15 | A run may end while a process opens its first store connection | Fixed | `LocalTestbedIT` | [run-ends-during-a-server-start](bugs/run-ends-during-a-server-start.md) |
 | check-16 | A real bug, `artworkreferences`, was refuted in one of two runs | Fixed | `AmbiguousCountersTest` | [ambiguous-counter-seed](bugs/ambiguous-counter-seed.md). The cause of that run is inferred |
 | check-17 | At a load average near 300, late batches left 16 of 45 bugs `incomplete` | Open | `corpus/verify --set 5` | [late-seals-on-saturated-cores](bugs/late-seals-on-saturated-cores.md). Two multipliers are fixed (`TimeSlicerTest`, `EmitterSessionTest`). The CPU time of a cold start remains |
 | upgrades-1 | A fixed report is reopened and posted if the callee that fixed it cannot start | Fixed | `SliceSearchTest`, `finds/rollout/callee-refused-pull`, `finds/rollout/callee-start-failure`, `finds/rollout/hung-registry` | [rerun-with-a-stubbed-callee](bugs/rerun-with-a-stubbed-callee.md) |

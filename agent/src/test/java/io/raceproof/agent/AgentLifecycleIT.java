@@ -21,6 +21,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
@@ -79,19 +80,30 @@ class AgentLifecycleIT {
     }
   }
 
+  /** An exit whose last batch times out has no last seal, and so claims no complete record. */
   @Test
   void noCommandExecutesUnreportedAfterTheLastSeal() throws Exception {
-    try (RedisProcess redis = new RedisProcess(directory);
-        Jedis client = new Jedis(URI.create(redis.getUri()), 60_000);
-        InstrumentedJvm jvm = InstrumentedJvm.start(ExitingApp.class, redis.getUri())) {
-      long recordedCount =
-          jvm.waitForExit().stream().filter(event -> event.kind() == EventKind.COMMAND).count();
-      long gapCount =
-          jvm.getBatchHeaders().stream().mapToLong(header -> header.gaps().size()).sum();
+    List<String> unsealedOutputs = new ArrayList<>();
+    while (unsealedOutputs.size() < 3) {
+      try (RedisProcess redis = new RedisProcess(directory);
+          Jedis client = new Jedis(URI.create(redis.getUri()), 60_000);
+          InstrumentedJvm jvm = InstrumentedJvm.start(ExitingApp.class, redis.getUri())) {
+        jvm.waitForExit();
+        if (jvm.getBatchHeaders().stream().noneMatch(header -> header.seal().last())) {
+          unsealedOutputs.add(jvm.getOutput());
+          continue;
+        }
+        long recordedCount =
+            jvm.getEvents().stream().filter(event -> event.kind() == EventKind.COMMAND).count();
+        long gapCount =
+            jvm.getBatchHeaders().stream().mapToLong(header -> header.gaps().size()).sum();
 
-      assertThat(Long.parseLong(client.get("count")))
-          .isBetween(recordedCount, recordedCount + gapCount);
+        assertThat(Long.parseLong(client.get("count")))
+            .isBetween(recordedCount, recordedCount + gapCount);
+        return;
+      }
     }
+    throw new AssertionError("no exit delivered its last seal; outputs: " + unsealedOutputs);
   }
 
   @Test
