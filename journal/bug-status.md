@@ -5,12 +5,12 @@ The table has the bugs that were known at `16e159c7`, and all that were found in
 
 | State | Meaning | Rows |
 |---|---|---|
-| Fixed | The named test guards the fix | 266 |
-| Open | The named test or case is expected to fail, and a named command has shown the bug. A bug that is partly fixed is open, with what remains | 230 |
+| Fixed | The named test guards the fix | 268 |
+| Open | The named test or case is expected to fail, and a named command has shown the bug. A bug that is partly fixed is open, with what remains | 228 |
 | No possible fix | A journal entry shows that | 3 |
 | Scope | A [limit](../docs/limits.md) that breaks no promise | 11 |
 
-96 open rows have no failing test, case or command. Some rows are duplicates, and the README's [known issues](../README.md#known-issues) merge them.
+95 open rows have no failing test, case or command. Some rows are duplicates, and the README's [known issues](../README.md#known-issues) merge them.
 
 | Ids | Origin |
 |---|---|

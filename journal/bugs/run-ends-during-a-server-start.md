@@ -1,7 +1,7 @@
 # A run ended while a private server started
 
 - **Found by:** a model, first as [an unanswered probe](unanswered-probe.md), and then in one run of `FleetVerifyIT`, whose correct fix "did not answer in the sandbox" (check-15).
-- **How it was shown:** A patched host dumped its threads whenever a run ended without a response. In 2 of 7 replays of the probe's bundle a run did. In the dump that was read, a thread was still starting a Redis server for the service's connection, and the command reached its gate afterwards.
+- **How it was shown:** A patched host dumped its threads whenever a run ended without a response. In 2 of 7 replays of the probe's bundle a run did. In one dump a thread was still starting a Redis server for the service's connection, and in the other it had just begun to relay that connection. Both commands reached their gates afterwards.
 - **Cause:** A store that the recording lacks gets its server at the first connection, in the middle of a step. The host polls for that server every 2 or 10 ms. Between the server's readiness and the next poll, every thread waits, which is quiescence.
   The activation of an idle server has the same fault, because the scan in progress omits its process. The fleet's failure is inferred to be the same: its fixes can add a lock in Redis, and its run's directory is lost.
 - **Fix:** `ServerStarts` counts starts and activations. A step waits for those in progress, and repeats a detection during which one began.
