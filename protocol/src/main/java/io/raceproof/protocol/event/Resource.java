@@ -25,6 +25,12 @@ public record Resource(String store, String key, String field) {
   public static final String TTL_FIELD = "(time to live)";
 
   /**
+   * As the field of every key in a query for readers, permits an answer with only the jobs if very
+   * many requests read those keys. No access has this field.
+   */
+  public static final String JOBS_SUFFICE_FIELD = "(jobs suffice)";
+
+  /**
    * Returns the part of an identity {@code store} that all shards share and no failover changes.
    */
   public static String omitServer(String store) {
@@ -37,7 +43,7 @@ public record Resource(String store, String key, String field) {
 
   /** Whether the field is one of the constants, and so no recorded text. */
   public boolean hasSyntheticField() {
-    return isLock() || field.equals(TTL_FIELD);
+    return isLock() || field.equals(TTL_FIELD) || field.equals(JOBS_SUFFICE_FIELD);
   }
 
   /** Returns the hash of store and key, which selects the shard. */

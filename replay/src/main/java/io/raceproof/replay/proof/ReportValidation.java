@@ -5,6 +5,8 @@ import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.event.Origin;
+import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.event.StartupCalls;
 import io.raceproof.protocol.finding.Certificate;
 import io.raceproof.protocol.finding.Diagnosis;
 import io.raceproof.protocol.finding.Proof;
@@ -268,12 +270,23 @@ record ReportValidation(
   /** The proof's probes have run the whole readers, so no repair is searched again. */
   private Exploration.Options createOptions(ReproducedRace whole) {
     return new Exploration.Options(
-        readers,
+        keys -> readers.findReaders(keys.stream().map(this::createReaderQuery).toList()),
         new Exploration.Goal(null, /* explainsAnomaly= */ false, race.limit()),
         provenCauses,
         whole.reuse(),
         new Exploration.Variant(
             whole.schedule(), proof.diagnosis().resources(), Integer.MAX_VALUE));
+  }
+
+  /**
+   * A refused request skips its later services, so keys such as sessions differ between the runs.
+   * In a large fleet, more endpoints read such a key than one replay can run.
+   */
+  private Resource createReaderQuery(Resource key) {
+    return key.store().equals(StartupCalls.STORE)
+            || listPatterns(proof.diagnosis()).contains(KeyPattern.inferPattern(key.key()))
+        ? key
+        : new Resource(key.store(), key.key(), Resource.JOBS_SUFFICE_FIELD);
   }
 
   private boolean repeatsProof(Judgment judgment) {

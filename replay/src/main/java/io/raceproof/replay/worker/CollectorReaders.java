@@ -31,6 +31,7 @@ import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,9 @@ public final class CollectorReaders implements ReaderSource {
 
   /** A query with more examples fails, since any omitted reader could change the verdict. */
   static final int MAX_EXAMPLE_COUNT = 512;
+
+  /** The most sites of requests that a query with {@link Resource#JOBS_SUFFICE_FIELD} returns. */
+  static final int MAX_OPTIONAL_SITE_COUNT = 128;
 
   /** How long the last collector may take after the others. Each site has two holders. */
   private static final Duration GRACE_PERIOD = Duration.ofMillis(750);
@@ -79,9 +83,12 @@ public final class CollectorReaders implements ReaderSource {
   public List<Trace> findReaders(List<Resource> keys) {
     List<Resource> wholeKeys = keys.stream().map(Resource::withoutField).distinct().toList();
     consultedKeys.addAll(wholeKeys);
+    boolean jobsSuffice =
+        keys.stream().allMatch(key -> key.field().equals(Resource.JOBS_SUFFICE_FIELD));
     return answers
         .computeIfAbsent(
-            Set.copyOf(keys), unused -> new ReaderExamples(keys, fetchTraces(wholeKeys)))
+            Set.copyOf(keys),
+            unused -> new ReaderExamples(keys, fetchTraces(wholeKeys, jobsSuffice)))
         .traces();
   }
 
@@ -113,12 +120,12 @@ public final class CollectorReaders implements ReaderSource {
   List<Trace> fetchWriters(Resource key) throws IOException {
     Resource queryKey = WriterSites.createQueryKey(key);
     consultedKeys.add(queryKey);
-    return readExamples(List.of(queryKey), site -> true, writerRanksBySite);
+    return readExamples(List.of(queryKey), UnaryOperator.identity(), writerRanksBySite);
   }
 
   /** Returns the current jobs that use {@code keys}, without counting them as consulted. */
   List<Trace> fetchJobs(List<Resource> keys) throws IOException {
-    return readExamples(keys, site -> site.rank() > 1, new TreeMap<>());
+    return readExamples(keys, CollectorReaders::selectJobs, new TreeMap<>());
   }
 
   /** Counts the writers as unconsulted, so that a report is replayed after max_staleness. */
@@ -148,9 +155,10 @@ public final class CollectorReaders implements ReaderSource {
     return new ConsultedReaders(List.copyOf(consultedKeys), ranks);
   }
 
-  private List<Trace> fetchTraces(List<Resource> keys) {
+  private List<Trace> fetchTraces(List<Resource> keys, boolean jobsSuffice) {
     try {
-      return readExamples(keys, site -> true, ranksBySite);
+      return readExamples(
+          keys, jobsSuffice ? this::omitExcessRequests : UnaryOperator.identity(), ranksBySite);
     } catch (IOException e) {
       lookupFailure = e;
       throw new SandboxException(
@@ -159,13 +167,32 @@ public final class CollectorReaders implements ReaderSource {
     }
   }
 
+  /** The omitted sites count as consulted, since the controller would otherwise repeat the job. */
+  private List<Offer> omitExcessRequests(List<Offer> offers) {
+    List<ReaderSite> sites =
+        offers.stream().map(offer -> offer.example.site()).filter(site -> !isJob(site)).toList();
+    if (sites.stream().mapToLong(ReaderSite::id).distinct().count() <= MAX_OPTIONAL_SITE_COUNT) {
+      return offers;
+    }
+    LOGGER.debug("omitting the requests that read {}", sites.get(0).keys().text());
+    sites.forEach(site -> ranksBySite.merge(site.id(), site.rank(), Math::max));
+    return selectJobs(offers);
+  }
+
+  private static List<Offer> selectJobs(List<Offer> offers) {
+    return offers.stream().filter(offer -> isJob(offer.example.site())).toList();
+  }
+
+  private static boolean isJob(ReaderSite site) {
+    return site.rank() > 1;
+  }
+
   /** Adds the sites of the returned examples to {@code ranks}. */
   private List<Trace> readExamples(
-      List<Resource> keys, Predicate<ReaderSite> siteFilter, Map<Long, Integer> ranks)
+      List<Resource> keys, UnaryOperator<List<Offer>> selection, Map<Long, Integer> ranks)
       throws IOException {
     try {
-      List<Offer> offers = listOffers(keys);
-      offers.removeIf(offer -> !siteFilter.test(offer.example.site()));
+      List<Offer> offers = new ArrayList<>(selection.apply(listOffers(keys)));
       offers.sort(Comparator.comparing(Offer::example, compareUsefulness(keys).reversed()));
       return readBestExamples(offers, ranks);
     } catch (InterruptedException e) {

@@ -113,6 +113,24 @@ class CollectorReadersTest {
   }
 
   @Test
+  void returnsOnlyJobsIfTheySufficeAndVeryManyRequestsRead() {
+    List<Resource> keys =
+        List.of(new Resource(KEY.store(), KEY.key(), Resource.JOBS_SUFFICE_FIELD));
+    List<ExampleSource.Example> examples =
+        LongStream.rangeClosed(1000, 2000)
+            .mapToObj(id -> createExample(id, id == 1000 ? 2 : 1, id, 0))
+            .toList();
+    int exampleCount = CollectorReaders.MAX_OPTIONAL_SITE_COUNT + 1;
+    CollectorReaders readers = createReaders(new Holder(false, examples));
+
+    assertThat(readers.findReaders(keys)).extracting(Trace::traceId).containsExactly(1000L);
+    assertThat(readers.getConsultedReaders().lacksSite(createSite(2000, 1))).isFalse();
+    assertThat(
+            createReaders(new Holder(false, examples.subList(0, exampleCount))).findReaders(keys))
+        .hasSize(exampleCount);
+  }
+
+  @Test
   void rerunGetsTheStoredAndTheCurrentExamplesThatAreNotObsolete() {
     CollectorReaders readers =
         createReaders(
