@@ -256,3 +256,11 @@ Are double charges and oversells now reported among 400 services? The search for
 - Both oversells and one of two coupons were reported, and no finding was left with an unknown refund. The leader's search thread was still busy in at least three of four stack samples, now with later writes.
 - One double charge's validation again found over 512 readers, so the counter was not the only such key. Its bundle does not name the key, which the worker now logs. The other was still pending at the end.
 - The other coupon had no proof, which was not examined. Two further anomalies are expected.
+
+## The fifth peak
+
+### Questions, written before the runs
+
+1. Are deep double charges reported among 400 services, now that a validation [omits the requests that read a ubiquitous key](bugs/counter-has-a-reader-per-caller.md)? The cause was inferred, and only 400 processes show it. A run without generated traffic and with six collectors suffices.
+2. At full size, does the redesigned leader stay timely for five minutes, and is each bug reproduced within five minutes? It has run only at a sixteenth of the live checkouts.
+3. Does that also hold after a slow collector, a destroyed one, a killed leader and a lost zone?
