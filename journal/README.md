@@ -158,6 +158,7 @@ Each entry records one design decision or measurement: the problem, the options 
 - [The peak on live services](peak.md)
 - [The first peak's measurements](first-peak-measurements.md)
 - [The second peak's measurements](second-peak-measurements.md)
+- [The fourth peak's measurements](fourth-peak-measurements.md)
 - [Where the time goes](where-time-goes.md)
 - [Checking the promises on real processes](fault-testing.md)
 - [Recorded requests under faults, at 06eb342d](recorded-requests.md)

@@ -5,8 +5,8 @@ The table has the bugs that were known at `16e159c7`, and all that were found in
 
 | State | Meaning | Rows |
 |---|---|---|
-| Fixed | The named test guards the fix | 268 |
-| Open | The named test or case is expected to fail, and a named command has shown the bug. A bug that is partly fixed is open, with what remains | 228 |
+| Fixed | The named test guards the fix | 270 |
+| Open | The named test or case is expected to fail, and a named command has shown the bug. A bug that is partly fixed is open, with what remains | 229 |
 | No possible fix | A journal entry shows that | 3 |
 | Scope | A [limit](../docs/limits.md) that breaks no promise | 11 |
 
@@ -220,7 +220,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | W35 | Limits were added to the manual after failing runs | Open | None | Of those, F1 and F3 are fixed |
 | W36 | Two promises were narrowed: for machines that are only cut off, and to named harms | Open | None | |
 | W37 | The guarantees' results and two journal entries are out of date | Open | None | |
-| peak-1 | At full size, the first candidates stall the leader and all detection | Fixed | `LeaderLoadTest`, `SlowLeaderTest`, `HeartbeatTimeoutTest` | [leader-collapse](bugs/leader-collapse.md). At full size the leader kept its role, and windows were decided. peak-7 and peak-8 remain |
+| peak-1 | At full size, the first candidates stall the leader and all detection | Fixed | `LeaderLoadTest`, `SlowLeaderTest`, `HeartbeatTimeoutTest` | [leader-collapse](bugs/leader-collapse.md) |
 | peak-2 | `status` is silent or wrong while no window is decided | Fixed | `LeaderLoadTest` | [status-silent-on-stalled-windows](bugs/status-silent-on-stalled-windows.md) |
 | peak-3 | Collectors are admitted several times at a start | Fixed | `LeaderLoadTest` | [collector-added-repeatedly](bugs/collector-added-repeatedly.md). The cause was read from the code |
 | speedups-1 | A rerun clears a wrong fix that fails only on a cache miss | Fixed | `RerunIT`, `LazyLoadsTest`, `finds/slices/lazy-lock`, `finds/slices/cold-lock` | [lazy-load-cleared-a-wrong-fix](bugs/lazy-load-cleared-a-wrong-fix.md) |
@@ -228,15 +228,18 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | peak-4 | Emitters try a lost zone's collectors in turn, and are late for a minute | Fixed | `ZoneTest`, `CollectorRotationTest`, `SocketTransportTest` | [emitters-walked](bugs/emitters-walked-through-a-lost-zone.md) |
 | peak-5 | A collector that died long ago blocks replays at the next failure | Fixed | `ReplacedCollectorTest` | [replaced-collector](bugs/replaced-collector-blocked-replays.md) |
 | peak-6 | A replay that starts 32 processes can fail in a sort | Fixed | None | [sort-by-a-changing-key](bugs/sort-by-a-changing-key.md) |
-| peak-7 | A leader with one core admits 10 candidates per second, and bugs wait minutes | Open | `bin/bench leader` | [leader-admitted-too-few](bugs/leader-admitted-too-few.md). With stand-ins, one core gives 78 verdicts per second, and a bug waits under 2 s (`LeaderLoadTest`). A run at full size remains |
+| peak-7 | A leader with one core admits 10 candidates per second, and bugs wait minutes | Fixed | `LeaderLoadTest` | [leader-admitted-too-few](bugs/leader-admitted-too-few.md). At full size, each bug was accepted within 5 s |
 | peak-8 | After a short stall, a saturated leader spends 90 s on TLS handshakes | Open | `bin/scale` | [handshake-storm](bugs/handshake-storm.md). Set-ups and handshakes are bounded (`ConnectionSetupTest`, `HandshakeQueueTest`). A stall at full size remains to be tried |
 | peak-9 | A zone's loss and its return make the fleet sample on idle collectors | Fixed | `AnalysisLagTest`, `AnalysisCostTest` | [catch-up-taken-for-overload](bugs/catch-up-taken-for-overload.md). Reproduced in the simulation |
 | peak-10 | On many machines, a real race's proof is not witnessed | Fixed | `WitnessGateTest`, `OperationOrderTest` | [shared-cache-miss-unwitnesses-a-proof](bugs/shared-cache-miss-unwitnesses-a-proof.md) |
 | peak-11 | Requests in lockstep are undecided because of clock uncertainty | Fixed | `SlicedCheckoutIT` | [lockstep-requests-wait-for-each-other](bugs/lockstep-requests-wait-for-each-other.md) |
 | peak-12 | A validation starts every process three times | Fixed | `DivergentRepliesTest` | [validation-restarts-every-process](bugs/validation-restarts-every-process.md) |
 | peak-13 | An omitted `EXPIRE` vetoes a real double use | Fixed | `AcceptanceTest` | [omitted-expire-looks-unacknowledged](bugs/omitted-expire-looks-unacknowledged.md) |
-| peak-14 | Among 400 services, a double charge is vetoed for over 512 readers | Open | `bin/scale` | [counter-has-a-reader-per-caller](bugs/counter-has-a-reader-per-caller.md). Fixed for counters |
-| peak-15 | The leader's one thread for later calls and writes is saturated at 1,700 checkouts/s | Open | `bin/scale` | [Reduced](peak.md#double-charges-at-size): no refund was unknown in the last run |
+| peak-14 | Among 400 services, a double charge is vetoed for over 512 readers | Fixed | `CollectorReadersTest` | [counter-has-a-reader-per-caller](bugs/counter-has-a-reader-per-caller.md) |
+| peak-15 | The leader's one thread for later calls and writes is saturated at 1,700 checkouts/s | Open | `bin/scale` | [Reduced](peak.md#double-charges-at-size). At full size, no refund was unknown before a zone's loss |
+| peak-16 | Further classes of a reported flow get full proofs, so 32 new deep bugs saturate 96 sandbox cores | Open | `bin/scale` | [The fifth peak](peak.md#the-fifth-peak) |
+| peak-17 | A slow collector is readmitted while it is still slow | Open | `bin/scale` | [The fifth peak](peak.md#the-fifth-peak). Windows waited for up to 32 s |
+| peak-18 | A deep race whose requests overlap by less than their clocks' uncertainty is `inconclusive` | Open | `bin/scale` | [Where the time goes](where-time-goes.md#the-fifth-peak) |
 | check-18 | Under load, `AgentLifecycleIT` missed an exiting process's last command | Fixed | `AgentLifecycleIT` | [exit-without-a-last-seal](bugs/exit-without-a-last-seal.md). The test was wrong. The cause of that run is inferred |
 | check-19 | `ImageReplayIT` expected `fixed` although a late proof had pinned the running old image | Fixed | `ImageReplayIT` | [late-proof-pins-the-old-image](bugs/late-proof-pins-the-old-image.md). The test was wrong |
 | leader-1 | peak-1 on one machine | Fixed | `LeaderLoadTest`, `SlowLeaderTest`, `HeartbeatTimeoutTest` | [leader-collapse](bugs/leader-collapse.md) |

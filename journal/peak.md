@@ -185,7 +185,7 @@ Only 2,500 real processes give that traffic.
 
 ### Answers
 
-[Performance](../docs/performance.md#the-peak) and [where the time goes](where-time-goes.md) have the figures. The run took 409 core-hours, and its rehearsal 2.
+[Its measurements](fourth-peak-measurements.md) and [where the time goes](where-time-goes.md) have the figures. The run took 409 core-hours, and its rehearsal 2.
 
 1. **The collectors do, and the leader does not.** Ingestion and analysis ran at a third of their capacity. The leader's machine lost 35 to 45% of its two cores to the hypervisor, and the tunnel and the compiler took 0.45 more.
    With half a core for requests it stored 10 candidates per second, while 480 classes appeared. It kept its role, because it took its saturation for its own load.
@@ -264,3 +264,19 @@ Are double charges and oversells now reported among 400 services? The search for
 1. Are deep double charges reported among 400 services, now that a validation [omits the requests that read a ubiquitous key](bugs/counter-has-a-reader-per-caller.md)? The cause was inferred, and only 400 processes show it. A run without generated traffic and with six collectors suffices.
 2. At full size, does the redesigned leader stay timely for five minutes, and is each bug reproduced within five minutes? It has run only at a sixteenth of the live checkouts.
 3. Does that also hold after a slow collector, a destroyed one, a killed leader and a lost zone?
+
+### Answers
+
+1. **Yes.** On 196 cores, with 700 checkouts/s, all 11 bugs were reported, after a median of 67 s and at most 119 s. Three were double charges, and no report was false. The run took 21 core-hours.
+2. **The leader does, and 8 of 9 bugs were.** [Performance](../docs/performance.md#the-peak) and [where the time goes](where-time-goes.md#the-fifth-peak) have the figures. The leader used 0.8 cores, and accepted each bug within 5 s.
+3. **Ingestion and windows do, and the sandboxes do not.** No event was lost or sampled out. The four waves came within 210 s to save core-hours, which was more than 96 sandbox cores can prove, so the faults' own share of the delay is unknown.
+   Two bugs of the last wave were anomalies, because the cut zone could have sent their refunds.
+
+The full run took 594 core-hours, of which starting 204 machines and their services was 177. The network between two of them and their peers was incomplete at the start.
+
+Not fixed, because no budget remained to test a change of the queue at this size:
+
+- A further class of a reported flow still gets a full proof. Skipping it needs a rule for which classes share a cause.
+- The generated traffic's requests are not in the agent's encoding, so their replays fail with a decoding error instead of a missing catalog entry. Either is `inconclusive` at once.
+- The slowed collector passed its load test twice while it was still slow, and each readmission moved its partitions again.
+- Two lookups of the session key's readers still exceeded the limit of 512. Their jobs were not identified.

@@ -2,6 +2,43 @@
 
 The main job is to turn a bug's first harm into a report. [`bin/scale timeline`](../docs/fleet.md#where-the-time-goes) prints the figures.
 
+## The fifth peak
+
+[This run](../docs/performance.md#the-peak) is the first at full size in which every stage kept up while healthy. The first column covers its 305 healthy seconds and the 9 bugs that did harm. The second covers the next 515 s, with four faults, 31 harmful bugs and 92 correct flows.
+
+| Measure | Healthy | Four faults and four waves |
+|---|---|---|
+| **First harm to report** | 7 of 9, after 9 to 154 s | 16 of 31, after 67 to 381 s |
+| **The hardware's limit,** counted [below](#the-limit) | 3 s. The median of 88 s is 29 times that | |
+| *Seconds from first harm until half; 90%; the last of the bugs* | | |
+| Witness found | 3.1; 4.3; 4.3 | 3.6; 11; 11 |
+| Accepted by the leader | 3.1; 4.6; 4.6 | 8.6; 15; 45 |
+| Candidate assembled and queued | 11; 65; 65 | 15; 68; 118 |
+| Leased | 7.4; 65; 65 | 16; 71; never |
+| Harmful schedule found | 30; 257; 257 | 77; 346; never |
+| Reported | 88; never | 381; never |
+| *Half; 90%; the last of the collectors* | | |
+| Median batch, created to acknowledged | 109; 116; 134 ms | |
+| Median window, end to decided | 3.4; 3.7; 3.8 s | |
+| Analysis thread, share of a core | 22; 29; 40% | |
+| *Median; slowest 1%* | | |
+| Checkout, with its audit | 144; 1,280 ms | 112; 1,152 ms |
+| Batch, created to acknowledged | 111; 301 ms | 132; 2,224 ms |
+| *Computing; sending and other kernel work; disk wait; stolen; idle, in % of the cores* | | |
+| Collectors | 23; 15; 0.3; 4; 58 | |
+| Controllers | 16; 16; 1; 6; 62 | |
+| Sandbox workers | 47; 18; 0; 7; 29 | |
+| Fleet hosts | 36; 28; 0; 6; 31 | |
+| *Slot-seconds: refuted; reproduced; inconclusive; unfinished at the end* | 9,384; 4,844; 1,602; 1,512 | 8,723; 18,473; 4,491; 29,712 |
+| **Waiting for what** | Three bugs were queued only after 64 s, which is the longest wait for a delivery. The others waited for their own jobs | Cores: up to 102 jobs ran on 96, and a validation took up to 229 s instead of 47 |
+| **Why the last were last** | More work: a payment that races with its cancellation took 261 runs | Waiting for others, mostly further classes of flows that were proven already |
+
+| What stands in the way | Measurement |
+|---|---|
+| A flow is proven once for each of its classes | One coupon had seven jobs of over 100 s, although the first gave its report |
+| A deep job is serial, and its validation starts every service | 100 to 290 runs, and 18 to 46 processes |
+| Clock uncertainty of some milliseconds | Three bugs were `inconclusive` because their few occurrences overlapped by less. The checker also rejected schedules that contradicted production's order of outside calls |
+
 ## After the leader's fixes
 
 [This run](peak.md#the-leader-and-the-sandboxes-after-their-fixes) had the real numbers of services, emitters, collectors and workers, but a sixteenth of the live checkouts. `bin/scale timeline` covers its 320 healthy seconds, with 18 bugs.
@@ -31,7 +68,7 @@ The main job is to turn a bug's first harm into a report. [`bin/scale timeline`]
 
 ## The fourth peak
 
-[This run](../docs/performance.md#the-peak) is the first with healthy collectors. The third peak, on `16e159c7`, is beside it: [its leader collapsed](leader-overload.md), and a model tester measured it. Ten bugs and their twins began to race at once in each.
+[This run](fourth-peak-measurements.md) is the first with healthy collectors. The third peak, on `16e159c7`, is beside it: [its leader collapsed](leader-overload.md), and a model tester measured it. Ten bugs and their twins began to race at once in each.
 The shares are of the 85 s around the first harms. Later stages of the fourth include the leader's stall from 225 to 314 s, and two changes of the leader.
 
 | Measure | Third: 42 collectors, 26,000 checkouts/s | Fourth: 36 collectors, 27,000 checkouts/s |
