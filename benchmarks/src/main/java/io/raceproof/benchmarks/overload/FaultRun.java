@@ -143,6 +143,9 @@ final class FaultRun {
             deferredClassCount,
             fleet.takeMaxAcknowledgementMicros(),
             ledger.takeLongestInterval()));
+    // Preliminary: conflicts that are still queued count as missed.
+    System.err.println(
+        "bench: " + summarizePhase(intervals.get(intervals.size() - 1), readDecisions()));
   }
 
   /** Whether the latest seconds since {@code startSecond} that are due were all normal. */
