@@ -274,7 +274,8 @@ final class EmitterTimeline {
   /** Adds the defects of batches that follow {@code seal} and have not arrived. */
   private void addUnknownRange(
       DefectList defects, MissingEvidence evidence, Seal seal, long endMicros) {
-    if (ServicePatterns.mayAccessAny(patternIds) && seal.throughMicros() <= endMicros) {
+    // Without a roster entry, the patterns are only those of the receipts that have arrived so far.
+    if ((rosterEntry == null || ServicePatterns.mayAccessAny(patternIds)) && seal.throughMicros() <= endMicros) {
       defects.addDefect(
           new WindowDefect(evidence, seal.throughMicros(), endMicros, Scope.ALL, Set.of(), false));
     }

@@ -421,7 +421,8 @@ public final class CollectorNode {
               scheduler.createReading(member.incarnation()),
               PeerMessage.PROTOCOL_VERSION,
               absences,
-              shards.getAnalyzedMicros()));
+              shards.getAnalyzedMicros(),
+              shuffler.isAnnouncingEmitters()));
     }
   }
 

@@ -226,6 +226,7 @@ public final class PeerCodec {
       writer.writeLong(progress.absences().knownFromMicros());
       writer.writeLong(progress.absences().heldThroughMicros());
       writer.writeLong(progress.analyzedMicros());
+      writer.writeBoolean(progress.announcingEmitters());
     }
   }
 
@@ -280,6 +281,7 @@ public final class PeerCodec {
         reader.remaining() > 0
             ? new PeerMessage.Absences(reader.readLong(), reader.readLong())
             : PeerMessage.Absences.UNKNOWN,
-        reader.remaining() > 0 ? reader.readLong() : 0);
+        reader.remaining() > 0 ? reader.readLong() : 0,
+        reader.remaining() > 0 && reader.readBoolean());
   }
 }

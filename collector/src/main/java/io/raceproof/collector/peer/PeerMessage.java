@@ -95,6 +95,8 @@ public sealed interface PeerMessage {
    * @param protocolVersion the sender's {@link #PROTOCOL_VERSION}, or 0 if it predates those
    * @param analyzedMicros the time through which the sender's shards have passed on this epoch's
    *     witnesses, or 0 if it is unknown
+   * @param announcingEmitters whether an emitter of the sender's log may still be unknown to its
+   *     owner in this epoch
    */
   record Progress(
       long epoch,
@@ -110,7 +112,8 @@ public sealed interface PeerMessage {
       ClockReading clock,
       int protocolVersion,
       Absences absences,
-      long analyzedMicros)
+      long analyzedMicros,
+      boolean announcingEmitters)
       implements Fenced {}
 
   /**

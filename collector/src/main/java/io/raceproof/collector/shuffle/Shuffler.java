@@ -12,7 +12,9 @@ import io.raceproof.protocol.batch.Batch;
 import io.raceproof.protocol.cluster.Member;
 import io.raceproof.protocol.cluster.WindowDefect;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -62,6 +64,12 @@ public final class Shuffler {
    */
   private final ShufflePipeline receipts;
 
+  /**
+   * The newest receipt of each emitter that has no batch in {@link #live}. A restored roster may
+   * lack such an emitter, so no window is decided before its owner has this receipt.
+   */
+  private final ShufflePipeline lastReceipts;
+
   private final BackfillLimit backfillLimit;
   private boolean wasMember;
   private Consumer<LogEntry> onUnreadable = entry -> {};
@@ -83,7 +91,9 @@ public final class Shuffler {
     Worker replayReader = platform.createWorker("replay");
     this.replay = createReplayPipeline(replayReader, settings);
     this.backlog = createReplayPipeline(replayReader, settings);
-    this.receipts = createReplayPipeline(platform.createWorker("receipts"), settings);
+    Worker receiptReader = platform.createWorker("receipts");
+    this.receipts = createReplayPipeline(receiptReader, settings);
+    this.lastReceipts = createPipeline(receiptReader, settings);
     this.backfillLimit = new BackfillLimit(platform, peers, settings);
     this.replayIdleMicros = scheduler.getMonotonicMicros();
     this.clusterProcessedMicros = scheduler.getWallMicros();
@@ -105,21 +115,31 @@ public final class Shuffler {
 
   public void startEpoch() {
     long recentMicros = Math.min(clusterProcessedMicros - RECENT_MICROS, live.getOldestMicros());
-    live.startEpoch(
-        log.listEntries(entry -> entry.isOwned() && entry.getReceivedMicros() >= recentMicros));
+    List<LogEntry> recentEntries =
+        log.listEntries(entry -> entry.isOwned() && entry.getReceivedMicros() >= recentMicros);
+    live.startEpoch(recentEntries);
     List<LogEntry> oldEntries =
         log.listEntries(entry -> entry.isOwned() && entry.getReceivedMicros() < recentMicros);
     replay.startEpoch(oldEntries);
     long skippedMicros = peers.isSelfMember() ? backfillLimit.selectSkippedMicros(oldEntries) : 0;
     replay.skipAccessesThrough(skippedMicros);
-    receipts.startReceipts(
+    List<LogEntry> deliveredNewestFirst =
         oldEntries.stream()
-            .filter(entry -> entry.getReceivedMicros() > skippedMicros)
             .filter(
                 entry ->
                     entry.getShuffledEpoch() > 0
                         || entry.getReceivedMicros() < backfillLimit.getAnalyzedMicros())
             .sorted(Comparator.comparingLong(LogEntry::getReceivedMicros).reversed())
+            .toList();
+    receipts.startReceipts(
+        deliveredNewestFirst.stream()
+            .filter(entry -> entry.getReceivedMicros() > skippedMicros)
+            .toList());
+    Set<Long> emitterIds = new HashSet<>();
+    recentEntries.forEach(entry -> emitterIds.add(entry.getBatchId().emitterId()));
+    lastReceipts.startReceipts(
+        deliveredNewestFirst.stream()
+            .filter(entry -> emitterIds.add(entry.getBatchId().emitterId()))
             .toList());
     backlog.startEpoch(List.of());
     if (peers.isSelfMember() && !wasMember) {
@@ -134,6 +154,7 @@ public final class Shuffler {
         Math.max(clusterProcessedMicros, peers.getMinimum(PeerMessage.Progress::processedMicros));
     backfillLimit.updateProgress(pinnedMicros);
     live.sendRounds();
+    lastReceipts.sendRounds();
     sendReplayRounds();
   }
 
@@ -142,6 +163,12 @@ public final class Shuffler {
     replay.handleReply(sender, reply);
     backlog.handleReply(sender, reply);
     receipts.handleReply(sender, reply);
+    lastReceipts.handleReply(sender, reply);
+  }
+
+  /** Whether some emitter of the log may still be unknown to its owner in this epoch. */
+  public boolean isAnnouncingEmitters() {
+    return lastReceipts.getOldestMicros() != Long.MAX_VALUE;
   }
 
   /**

@@ -154,7 +154,9 @@ public final class EmitterOwner {
 
   /** The result may run on any thread. */
   private Supplier<WindowView> createSnapshot(long fromMicros) {
-    Supplier<Coverage> coverage = seals.snapshotCoverage(fromMicros, getProcessedMicros());
+    boolean knowsAllEmitters = peers.isEveryCollector(progress -> !progress.announcingEmitters());
+    Supplier<Coverage> coverage =
+        seals.snapshotCoverage(fromMicros, knowsAllEmitters ? getProcessedMicros() : 0);
     // No receipt from before this receive time is outstanding.
     long deliveredMicros = Math.min(getProcessedMicros(), peers.getReplayedMicros());
     // The replay has no batch of a window that began in this epoch.

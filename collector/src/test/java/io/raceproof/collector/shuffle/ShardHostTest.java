@@ -153,7 +153,8 @@ class ShardHostTest implements Scheduler, Worker {
             new PeerMessage.ClockReading(0, 0, 0, 0),
             PeerMessage.PROTOCOL_VERSION,
             PeerMessage.Absences.UNKNOWN,
-            0));
+            0,
+            false));
     host.advanceWatermark(
         new UnrecordedWriterReporter(
             peers,

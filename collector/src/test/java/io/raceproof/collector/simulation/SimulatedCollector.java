@@ -54,6 +54,7 @@ final class SimulatedCollector implements CollectorRegistry, CandidateSink {
   CollectorNode node;
   long diskDelayMicros;
   long replayDelayMicros;
+  long receiptDelayMicros;
   long analysisDelayMicros;
 
   /** What the shards take for each 100 ms of event time, if it was not 0 at the start. */
@@ -162,6 +163,7 @@ final class SimulatedCollector implements CollectorRegistry, CandidateSink {
               () ->
                   cluster.network.drawDelayMicros()
                       + (name.equals("replay") ? replayDelayMicros : 0)
+                      + (name.equals("receipts") ? receiptDelayMicros : 0)
                       + (name.equals("lookup") ? lookupDelayMicros : 0)
                       + (READER_NAMES.contains(name) ? readDelayMicros : 0),
               () -> 0);

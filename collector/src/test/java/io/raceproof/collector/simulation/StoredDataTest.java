@@ -247,6 +247,29 @@ class StoredDataTest {
   }
 
   @Test
+  void windowsWaitForAnEmitterThatOnlyTheLogsKnowAfterARestore() throws IOException {
+    byte[] backup = cluster.controller.createBackup();
+    SimulatedEmitter added = cluster.addEmitter("added");
+    simulation.workload.emitRead(added, Bytes.EMPTY);
+    queue.runFor(40 * SECOND);
+
+    cluster.collectors.forEach(SimulatedCollector::losePower);
+    added.setDisconnected(true);
+    cluster.controller.restoreBackup(backup);
+    queue.runFor(10 * SECOND);
+    for (SimulatedCollector collector : cluster.collectors) {
+      collector.replayDelayMicros = 60 * SECOND;
+      collector.receiptDelayMicros = 6 * SECOND;
+      collector.startProcess();
+    }
+    queue.runFor(40 * SECOND);
+
+    assertThat(cluster.controller.findRosterEntry(added.origin.emitterId())).isEmpty();
+    assertThat(cluster.controller.getStatus().windows().complete()).isZero();
+    assertThat(cluster.controller.getStatus().windows().incomplete()).isPositive();
+  }
+
+  @Test
   @KnownBug("restored-counts")
   void analyzedEventsAreNotPendingAfterTheControllersAreRestored() throws IOException {
     byte[] backup = cluster.controller.createBackup();
