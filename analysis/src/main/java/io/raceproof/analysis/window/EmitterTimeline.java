@@ -275,7 +275,8 @@ final class EmitterTimeline {
   private void addUnknownRange(
       DefectList defects, MissingEvidence evidence, Seal seal, long endMicros) {
     // Without a roster entry, the patterns are only those of the receipts that have arrived so far.
-    if ((rosterEntry == null || ServicePatterns.mayAccessAny(patternIds)) && seal.throughMicros() <= endMicros) {
+    if ((rosterEntry == null || ServicePatterns.mayAccessAny(patternIds))
+        && seal.throughMicros() <= endMicros) {
       defects.addDefect(
           new WindowDefect(evidence, seal.throughMicros(), endMicros, Scope.ALL, Set.of(), false));
     }

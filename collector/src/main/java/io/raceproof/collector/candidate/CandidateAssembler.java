@@ -13,6 +13,7 @@ import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.Candidate;
 import io.raceproof.protocol.witness.MissingEvidence;
 import io.raceproof.protocol.witness.RepeatedCalls;
+import io.raceproof.protocol.witness.Witness;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -22,6 +23,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -197,10 +199,15 @@ final class CandidateAssembler {
   }
 
   long getEarliestPinnedMicros() {
+    return Math.min(extendedPins.getEarliestMicros(), getEarliestPinnedMicros(witness -> true));
+  }
+
+  /** Considers only the running assemblies whose witness {@code filter} accepts. */
+  long getEarliestPinnedMicros(Predicate<Witness> filter) {
     return jobs.stream()
-        .filter(job -> job.pinsLog)
+        .filter(job -> job.pinsLog && filter.test(job.assembly.getOffer().witness()))
         .mapToLong(job -> job.earliestMicros)
-        .reduce(extendedPins.getEarliestMicros(), Math::min);
+        .reduce(Long.MAX_VALUE, Math::min);
   }
 
   long getEarliestMicros() {

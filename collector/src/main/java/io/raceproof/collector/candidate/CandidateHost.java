@@ -38,13 +38,15 @@ public final class CandidateHost {
     @Nullable Consumer<CandidatePipeline> eviction;
   }
 
-  private record Output(long awaitedMicros, long pinnedMicros, OfferBacklog backlog) {}
+  private record Output(
+      long awaitedMicros, long pinnedMicros, long anomalyPinnedMicros, OfferBacklog backlog) {}
 
   private final Peers peers;
   private final WorkerScheduler thread;
   private Input input = new Input();
   private @Nullable Input runningInput;
-  private Output output = new Output(Long.MAX_VALUE, Long.MAX_VALUE, OfferBacklog.EMPTY);
+  private Output output =
+      new Output(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, OfferBacklog.EMPTY);
 
   // Confined to the candidates' thread.
   private final FencedLookups lookups;
@@ -133,6 +135,11 @@ public final class CandidateHost {
     return Math.min(output.pinnedMicros, getEarliestInputMicros());
   }
 
+  /** See {@link CandidatePipeline#getAnomalyPinnedMicros}. Any new witness may be an anomaly. */
+  public long getAnomalyPinnedMicros() {
+    return Math.min(output.anomalyPinnedMicros, getEarliestInputMicros());
+  }
+
   public OfferBacklog getOfferBacklog() {
     return output.backlog;
   }
@@ -157,6 +164,7 @@ public final class CandidateHost {
     return new Output(
         pipeline.getEarliestAwaitedMicros(),
         pipeline.getEarliestPinnedMicros(),
+        pipeline.getAnomalyPinnedMicros(),
         pipeline.getOfferBacklog());
   }
 }

@@ -142,6 +142,30 @@ final class CandidatePipeline {
   }
 
   /**
+   * Like {@link #getEarliestPinnedMicros}, for only the unsampled anomalies that may lack a
+   * candidate. A rebuild must find those again if this collector fails.
+   */
+  long getAnomalyPinnedMicros() {
+    long now = getNowMicros();
+    long horizonMicros = TimeUnit.MICROSECONDS.convert(settings.horizon());
+    return queues.entrySet().stream()
+        .filter(entry -> entry.getKey().anomaly() != Anomaly.NONE)
+        .map(Map.Entry::getValue)
+        .filter(queue -> queue.isUndecided() && !queue.isEmpty())
+        .filter(queue -> isUnsampledAnomaly(queue.getNewestWitness()))
+        .mapToLong(queue -> queue.getPinnedMicros(horizonMicros, now))
+        .reduce(
+            Math.min(
+                delayed.getEarliestMicros(),
+                assembler.getEarliestPinnedMicros(CandidatePipeline::isUnsampledAnomaly)),
+            Math::min);
+  }
+
+  private static boolean isUnsampledAnomaly(Witness witness) {
+    return witness.anomaly() != Anomaly.NONE && witness.sampleGroups() == null;
+  }
+
+  /**
    * Forgets the witnesses before {@code micros}, except the pinned ones, and those past the {@link
    * WitnessBudget}.
    */

@@ -422,7 +422,8 @@ public final class CollectorNode {
               PeerMessage.PROTOCOL_VERSION,
               absences,
               shards.getAnalyzedMicros(),
-              shuffler.isAnnouncingEmitters()));
+              shuffler.isAnnouncingEmitters(),
+              candidates.getAnomalyPinnedMicros()));
     }
   }
 

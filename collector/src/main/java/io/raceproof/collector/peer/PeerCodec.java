@@ -227,6 +227,7 @@ public final class PeerCodec {
       writer.writeLong(progress.absences().heldThroughMicros());
       writer.writeLong(progress.analyzedMicros());
       writer.writeBoolean(progress.announcingEmitters());
+      writer.writeLong(progress.anomalyPinnedMicros());
     }
   }
 
@@ -282,6 +283,7 @@ public final class PeerCodec {
             ? new PeerMessage.Absences(reader.readLong(), reader.readLong())
             : PeerMessage.Absences.UNKNOWN,
         reader.remaining() > 0 ? reader.readLong() : 0,
-        reader.remaining() > 0 && reader.readBoolean());
+        reader.remaining() > 0 && reader.readBoolean(),
+        reader.remaining() > 0 ? reader.readLong() : Long.MAX_VALUE);
   }
 }

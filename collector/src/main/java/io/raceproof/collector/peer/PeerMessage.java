@@ -97,6 +97,8 @@ public sealed interface PeerMessage {
    *     witnesses, or 0 if it is unknown
    * @param announcingEmitters whether an emitter of the sender's log may still be unknown to its
    *     owner in this epoch
+   * @param anomalyPinnedMicros the earliest time that the sender retains for an unsampled anomaly
+   *     whose candidate the controller lacks, or {@link Long#MAX_VALUE}
    */
   record Progress(
       long epoch,
@@ -113,7 +115,8 @@ public sealed interface PeerMessage {
       int protocolVersion,
       Absences absences,
       long analyzedMicros,
-      boolean announcingEmitters)
+      boolean announcingEmitters,
+      long anomalyPinnedMicros)
       implements Fenced {}
 
   /**

@@ -17,8 +17,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Bounds the accesses that a replay resends. Waiting witnesses retain the log for minutes beyond
  * what the shards need. Resending that part only recovers the witnesses of a departed collector, so
- * a replay includes its newest bytes, and reports the rest as a gap. See journal/backfill.md.
- * Confined to the collector's thread.
+ * a replay includes its newest bytes, and reports the rest as a gap. It omits no time from which an
+ * unsampled anomaly waits. See journal/backfill.md. Confined to the collector's thread.
  */
 final class BackfillLimit {
   private static final Logger LOGGER = LoggerFactory.getLogger(BackfillLimit.class);
@@ -36,7 +36,10 @@ final class BackfillLimit {
   /** The latest time through which all shards of some epoch have passed on their witnesses. */
   private long analyzedMicros;
 
-  /** The same without the times that must be analyzed again. A restart keeps it. */
+  /** The same, but before the anomalies whose candidates the controller may lack. */
+  private long submittedMicros;
+
+  /** That time without the times that must be analyzed again. A restart keeps it. */
   private long settledMicros;
 
   private List<WindowDefect> gaps = List.of();
@@ -60,7 +63,12 @@ final class BackfillLimit {
   void updateProgress(long pinnedMicros) {
     analyzedMicros =
         Math.max(analyzedMicros, peers.getMinimum(PeerMessage.Progress::analyzedMicros));
-    settledMicros = Math.max(restoredMicros, Math.min(analyzedMicros, pinnedMicros));
+    submittedMicros =
+        Math.max(
+            submittedMicros,
+            peers.getMinimum(
+                progress -> Math.min(progress.analyzedMicros(), progress.anomalyPinnedMicros())));
+    settledMicros = Math.max(restoredMicros, Math.min(submittedMicros, pinnedMicros));
     file.writeMicros(settledMicros);
   }
 
@@ -101,7 +109,7 @@ final class BackfillLimit {
     long endMicros = newestFirst.get(0).getReceivedMicros();
     String detail =
         ("%s left %d analyzed events of %d s out of the rebuild of epoch %d,"
-                + " so their witnesses are lost if they waited on a departed collector")
+                + " so their sampled or harmless witnesses are lost if they waited on a departed collector")
             .formatted(
                 peers.getSelf().id(),
                 newestFirst.stream().mapToLong(LogEntry::getEventCount).sum(),

@@ -154,7 +154,8 @@ class ShardHostTest implements Scheduler, Worker {
             PeerMessage.PROTOCOL_VERSION,
             PeerMessage.Absences.UNKNOWN,
             0,
-            false));
+            false,
+            Long.MAX_VALUE));
     host.advanceWatermark(
         new UnrecordedWriterReporter(
             peers,

@@ -8,6 +8,8 @@ import io.raceproof.protocol.codec.Bytes;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The map changes while witnesses wait for the controller, and retain the log. */
 class BackfillTest {
@@ -34,6 +36,7 @@ class BackfillTest {
 
   @Test
   void mapChangeResendsABoundedPartAndReportsTheRest() {
+    simulation.workload.writesBlindly = true;
     simulation.workload.startRace();
     runLoad();
     long liveByteCount = chunkByteCount.getAndSet(0);
@@ -50,6 +53,7 @@ class BackfillTest {
 
   @Test
   void restartedCollectorResendsABoundedPartOfItsLog() {
+    simulation.workload.writesBlindly = true;
     for (int count = 0; count < 20; count++) {
       simulation.workload.startRace();
     }
@@ -76,6 +80,24 @@ class BackfillTest {
     cluster.queue.runFor(20 * SECOND);
 
     assertThat(cluster.controller.getStatus().windows().defects()).isEmpty();
+    acceptWitnesses();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void longLogRecoversTheWaitingAnomaliesOfAFailedCollector(boolean restartsAll) {
+    for (int count = 0; count < 20; count++) {
+      simulation.workload.startRace();
+    }
+    runLoad();
+
+    cluster.collectors.get(0).losePower();
+    if (restartsAll) {
+      cluster.collectors.forEach(SimulatedCollector::losePower);
+      cluster.collectors.forEach(SimulatedCollector::startProcess);
+    }
+    cluster.queue.runFor(20 * SECOND);
+
     acceptWitnesses();
   }
 

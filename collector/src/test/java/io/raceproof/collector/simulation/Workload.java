@@ -28,6 +28,9 @@ final class Workload {
   /** Whether all races have one signature. */
   boolean recurring;
 
+  /** Whether the requests omit their read, so that their conflict is no anomaly. */
+  boolean writesBlindly;
+
   /** How long a race's requests continue after their writes. */
   long responseDelayMicros;
 
@@ -93,7 +96,10 @@ final class Workload {
     callee.session.getBuffer().getClock().observePeer(callMicros);
     long entryMicros = callee.readMicros();
     TraceBuilder trace = new TraceBuilder(cluster.queue.random.nextLong(), callMicros, endpoint);
-    callee.emitEvent(trace.createCommand(endStep(callee, entryMicros, 1, 1), key, AccessType.READ));
+    if (!writesBlindly) {
+      callee.emitEvent(
+          trace.createCommand(endStep(callee, entryMicros, 1, 1), key, AccessType.READ));
+    }
     cluster.queue.scheduleTask(
         STEP_MICROS,
         () -> {
