@@ -23,7 +23,7 @@ In [the fourth peak](peak.md#the-fourth-peak), the rebuild after a zone's loss t
 | Keep the receipts across epochs | Rejected. A receipt also proves that a copy of its batch has survived |
 | Send the receipts of delivered batches first, newest first | Chosen. It reads those batches' access sections twice |
 
-The bound counts from the time that all shards of some epoch have analyzed, which collectors now exchange. So a stalled analysis, a controller outage or a missing batch moves it back.
+The bound counts from the time that all shards of some epoch have analyzed, which collectors now exchange. So a stalled analysis, a controller outage or a missing batch moves it back. So does [a waiting anomaly](bugs/backfill-omitted-waiting-anomalies.md), since the first version lost two.
 Each collector writes that time beside its log. A restarted one cannot take it from its peers, because its log may hold batches that they never saw.
 The throttle now begins at 1.2 s, where a wait already counted as a backlog.
 

@@ -514,8 +514,9 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | lifecycle-6 | A refused refund withdraws the report | Fixed | `WitnessLookupTest`, `finds/history/refused-refund` | [refund-search-assumptions](bugs/refund-search-assumptions.md) |
 | lifecycle-7 | A posted preview becomes an anomaly without a withdrawal post | Fixed | `ReportPreviewTest`, `finds/history/preview-then-deploy` | [refund-search-assumptions](bugs/refund-search-assumptions.md) |
 | lifecycle-9 | A refunded duplicate is reported if the reply has three ids before the charge's | Fixed | `WitnessLookupTest`, `finds/history/refund-with-many-reply-ids` | [refund-search-assumptions](bugs/refund-search-assumptions.md) |
-| restores-2 | After all controllers start empty, windows can be complete without the running emitters that have not reconnected | Open | `bin/fault-test --scenario restores --decisions --delay-commands`, in one of two runs | [restores-under-load](restores-under-load.md) |
-| restores-3 | On saturated cores, a conflict from just before the loss of all controllers can lack a finding, and a restored node takes over two minutes to be ready | Open | The same command | [restores-under-load](restores-under-load.md) |
+| restores-2 | After all controllers start empty, windows can be complete without the running emitters that have not reconnected | Fixed | `StoredDataTest` | [emitters-missing-from-a-restored-roster](bugs/emitters-missing-from-a-restored-roster.md) |
+| restores-3 | A conflict that waits on a collector for over 105 s has no finding if that collector fails | Fixed | `BackfillTest` | [backfill-omitted-waiting-anomalies](bugs/backfill-omitted-waiting-anomalies.md) |
+| restores-4 | On saturated cores, a restored node takes over two minutes to be ready, and anomalies wait for over five | Open | `bin/fault-test --scenario restores --decisions --delay-commands` on four cores | [restores-under-load](restores-under-load.md) |
 | restores-1 | After 32 words in one position of a path, a race there is only an anomaly | Fixed | `LocalTestbedIT`, `finds/operator/race-after-many-words` | [generalized-endpoint](bugs/generalized-endpoint.md) |
 | upgrades-7 | A double charge that waits 105 s in the queue before the switch to format 5 is only an anomaly | No possible fix | `open/operator/charge-queued-in-upgrade` | [refund-search-comes-too-late](bugs/refund-search-comes-too-late.md) |
 | changes-1 | A duplicate charge that an update cancels stays a report | Fixed | `WitnessLookupTest`, `finds/changes/cancel-by-update` | [cancellation-taken-for-note](bugs/cancellation-taken-for-note.md) |
