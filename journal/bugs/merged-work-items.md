@@ -8,3 +8,11 @@
 - **Tests:** `ShownHarmTest.doubtsAnItemThatTwoRequestsStoreIfAJobsWorkOnItAddsUp`, and the cases `due-set` and `keyed-outbox`.
 - **Cost:** A probe for each such job. No flow of the recorded corpus changed. A job whose call has an idempotency key is doubted too.
 - **Left open:** The double charge is not reported. A worker without a recorded example is not known.
+
+## A job that adds 1
+
+- **Found by:** a model's audit of the oracle's rules (audit-2).
+- **Cause:** An increment by 1 counted as a statistic, so a voucher that a job grants twice was cleared.
+- **Fix:** Any addition counts. The amount says nothing about what a number means.
+- **Test:** `ShownHarmTest.clearsNoItemThatTwoRequestsStoreIfAJobGrantsOneUnitForIt`.
+- **Cost:** A job that recomputes and counts its runs is doubted too. No flow of the recorded corpus changed.

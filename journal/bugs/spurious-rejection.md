@@ -15,3 +15,11 @@
   Repeating the failed request shows nothing, because the second refresh succeeds once the first has ended.
 - **Test:** `ShownHarmTest.takesAServerErrorForAnAbortOnlyAfterAFailedGuard`, and the statuses 400 and 500 of the test above.
 - **Cost:** A lock in a script or in memory whose loser gets 400 or 500 is undecided. A redirect that no serial order gives counts as an error. An error with status 200 is still cleared.
+
+## What counts as a lock
+
+- **Found by:** a model's audit of the oracle's rules (audit-1), and a model tester (changes-6).
+- **Cause:** Any key that a request writes twice was a lock, so status 500 after a lost insert was cleared if the winner also updates the row. A lock by `INCR` has no failed claim, so its loser's status 400 was undecided.
+- **Fix:** A key that the request creates and leaves behind is no lock. A counter is one if the request alone takes its increment back, and the loser gets another count and then uses no other key.
+- **Tests:** `ShownHarmTest.clearsNoServerErrorAfterALostCreationOfARowThatIsThenUpdated` and `takesACounterForALockOnlyIfItsHolderTakesItsIncrementBack`, and the case `counter-lock`.
+- **Cost:** A lock whose row is created at its first use and then kept is undecided for that use, unless its loser's status is an abort. No flow of the recorded corpus changed.

@@ -153,7 +153,6 @@ class ShownHarmTest {
   }
 
   @Test
-  @KnownBug("twice-written-row")
   void clearsNoServerErrorAfterALostCreationOfARowThatIsThenUpdated() {
     ModelLaboratory laboratory =
         ModelLaboratory.of(
@@ -173,7 +172,6 @@ class ShownHarmTest {
   }
 
   @Test
-  @KnownBug("unit-grant")
   void clearsNoItemThatTwoRequestsStoreIfAJobGrantsOneUnitForIt() {
     ModelLaboratory laboratory =
         ModelLaboratory.of(
@@ -192,6 +190,25 @@ class ShownHarmTest {
 
     assertThat(Judgments.getState(laboratory.judgeInterleavings(Declarations.NONE)))
         .isNotEqualTo(State.CLEARED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, CLEARED", "false, INCONCLUSIVE"})
+  void takesACounterForALockOnlyIfItsHolderTakesItsIncrementBack(boolean lock, State expected) {
+    ModelLaboratory laboratory =
+        ModelLaboratory.of(
+            Map.of(),
+            "/save?account=a7&tab=",
+            List.of("1", "1"),
+            (client, tab) -> {
+              long count = client.increment("holders:a7", 1);
+              boolean refused = lock ? count > 1 : count % 2 == 0;
+              client.increment("holders:a7", lock ? -1 : 1);
+              return refused ? client.refuseRequest(400) : "saved";
+            });
+
+    assertThat(Judgments.getState(laboratory.judgeInterleavings(Declarations.NONE)))
+        .isEqualTo(expected);
   }
 
   static ModelLaboratory createDeposits(Map<String, String> seed, String name) {

@@ -77,8 +77,7 @@ record MergedWorkItems(Comparison raw) {
   /** A job that only stores what it computes may do that twice. */
   private static boolean hasCumulativeEffect(Observation run) {
     return run.streamEvents().anyMatch(MergedWorkItems::sendsData)
-        || run.streamAccesses()
-            .anyMatch(access -> access.isAddition() && !access.access().isUnitIncrement());
+        || run.streamAccesses().anyMatch(StepAccess::isAddition);
   }
 
   private static boolean sendsData(Event event) {

@@ -3,10 +3,12 @@ package io.raceproof.oracle.comparison.hidden;
 import io.raceproof.oracle.Judgment;
 import io.raceproof.oracle.comparison.Comparison;
 import io.raceproof.oracle.comparison.cause.Violation;
+import io.raceproof.oracle.outcome.Cell;
 import io.raceproof.oracle.outcome.Leaf;
 import io.raceproof.oracle.outcome.Messages;
 import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.oracle.outcome.StepAccess;
+import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.ValueSummary;
@@ -80,23 +82,61 @@ record SpuriousRejections(Comparison raw) {
   /** Whether {@code actor} fails to replace a value that it has read, or to take a lock. */
   private boolean hasFailedGuard(int actor) {
     List<StepAccess> accesses = raw.getSuspect().streamAccesses(actor).toList();
-    return accesses.stream()
-        .filter(claim -> claim.getType() == AccessType.FAILED_CLAIM)
-        .anyMatch(
-            claim ->
-                accesses.stream().anyMatch(read -> readsValueBefore(read, claim))
-                    || isLock(claim.getKey(), actor));
+    return isRefusedByCounter(accesses, actor)
+        || accesses.stream()
+            .filter(claim -> claim.getType() == AccessType.FAILED_CLAIM)
+            .anyMatch(
+                claim ->
+                    accesses.stream().anyMatch(read -> readsValueBefore(read, claim))
+                        || isLock(claim.getKey(), actor));
   }
 
-  /** A lock's holder writes it to take it, and again to release it. */
+  /**
+   * Whether the last key of {@code accesses} is a lock whose increment has shown another holder.
+   */
+  private boolean isRefusedByCounter(List<StepAccess> accesses, int actor) {
+    List<StepAccess> tail =
+        accesses.stream()
+            .dropWhile(
+                access -> !access.getKey().equals(accesses.get(accesses.size() - 1).getKey()))
+            .toList();
+    if (tail.isEmpty() || tail.get(0).getType() != AccessType.INCREMENT) {
+      return false;
+    }
+    StepAccess increment = tail.get(0);
+    List<StepAccess> soloWrites = listSoloWrites(increment.getKey(), actor);
+    return tail.stream().allMatch(access -> access.getKey().equals(increment.getKey()))
+        && soloWrites.size() > 1
+        && !soloWrites.get(0).access().after().isKnownEqual(increment.access().after())
+        && isUndone(soloWrites.get(0).access(), soloWrites.get(soloWrites.size() - 1).access());
+  }
+
+  private static boolean isUndone(Access increment, Access release) {
+    return release.type() == AccessType.DELETE
+        || (release.after().hasNumber() && release.after().number() == increment.before().number());
+  }
+
+  /**
+   * A lock's holder writes it to take it, and again to release it. A key that the holder creates
+   * and leaves behind is a record.
+   */
   private boolean isLock(Resource key, int actor) {
+    List<StepAccess> writes = listSoloWrites(key, actor);
+    return writes.stream().map(StepAccess::index).distinct().count() > 1
+        && (raw.getSeed().streamCells().anyMatch(cell -> isCellOf(cell, key))
+            || raw.getSoloRun(actor).listDifferences(raw.getSeed()).stream()
+                .noneMatch(cell -> isCellOf(cell, key)));
+  }
+
+  private static boolean isCellOf(Cell cell, Resource key) {
+    return cell.isState() && cell.getKey().equals(key);
+  }
+
+  private List<StepAccess> listSoloWrites(Resource key, int actor) {
     return raw.getSoloRun(actor)
-            .streamAccesses(actor)
-            .filter(write -> write.isWrite() && write.getKey().equals(key))
-            .map(StepAccess::index)
-            .distinct()
-            .count()
-        > 1;
+        .streamAccesses(actor)
+        .filter(write -> write.isWrite() && write.getKey().equals(key))
+        .toList();
   }
 
   private static boolean readsValueBefore(StepAccess read, StepAccess claim) {
