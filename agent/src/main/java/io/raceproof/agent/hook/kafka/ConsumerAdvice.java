@@ -54,6 +54,11 @@ final class ConsumerAdvice {
                 String.valueOf(values.get(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG))));
   }
 
+  @After(type = CONSUMER, method = "subscribe(Ljava/util/Collection;")
+  static void setTopics(@This Object consumer, @Argument(0) Collection<String> topics) {
+    ConsumerState.getState(consumer).setTopics(List.copyOf(topics));
+  }
+
   /** In replay mode, the result comes from the sandbox. */
   @Before(
       type = CONSUMER,

@@ -42,6 +42,10 @@ final class ConsumerState {
   /** The current delivery's records as they were fetched, and their unredacted content. */
   private List<Fetched> currentOriginals = List.of();
 
+  /** The subscribed topics, until a poll loop that starts deliveries has declared them. */
+  private List<String> undeclaredTopics = List.of();
+
+  private boolean awaitingFirstPoll;
   private boolean listenerFailed;
   private boolean awaitingRetry;
 
@@ -110,7 +114,22 @@ final class ConsumerState {
     } else {
       LATEST.set(this);
       Tracer.endIteration();
+      if (awaitingFirstPoll && SiteCapture.findOutermostMethod() != null) {
+        declareTopics();
+      }
+      awaitingFirstPoll = false;
     }
+  }
+
+  void setTopics(List<String> topics) {
+    undeclaredTopics = topics;
+    awaitingFirstPoll = true;
+  }
+
+  /** Candidates then wait for the first record, which a group's first rebalance can delay. */
+  void declareTopics() {
+    undeclaredTopics.forEach(AgentRuntime.getBackend()::declareConsumer);
+    undeclaredTopics = List.of();
   }
 
   void addFetched(ConsumerRecord<?, ?> record, KafkaRecord serialized) {

@@ -18,6 +18,14 @@ final class SpringListenerAdvice {
 
   private SpringListenerAdvice() {}
 
+  @After(type = CONTAINER, method = "pollAndInvoke", optional = true)
+  static void declareTopics() {
+    ConsumerState state = ConsumerState.findLatest();
+    if (state != null) {
+      state.declareTopics();
+    }
+  }
+
   @Before(type = CONTAINER, method = "doInvokeRecordListener")
   static void deliverRecord(@Argument(0) ConsumerRecord<?, ?> record) {
     deliverBatch(List.of(record));

@@ -4,6 +4,7 @@ import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.context.Command;
 import io.raceproof.agent.context.Tracer;
 import io.raceproof.payload.DisplayText;
+import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.redaction.Redactor;
@@ -63,6 +64,10 @@ final class PollCall implements RedisCall {
     PollCall call = anyPollStarted ? LATEST.get() : null;
     RedisValue reply = call == null ? null : call.undeliveredReply.getAndSet(null);
     if (call != null && reply != null) {
+      // The first message may wait for the next poll, so an empty reply declares the consumer too.
+      for (Bytes key : call.poll.keys()) {
+        AgentRuntime.getBackend().declareConsumer(DisplayText.escapeBytes(key));
+      }
       Redactor redactor = AgentRuntime.getProcessRedactor().createForEntry();
       startDelivery(
           call.endpoint,

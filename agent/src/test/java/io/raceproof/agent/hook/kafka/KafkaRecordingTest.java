@@ -2,6 +2,7 @@ package io.raceproof.agent.hook.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.example.kafka.PollLoop;
 import io.raceproof.agent.context.Activation;
 import io.raceproof.agent.context.AgentRuntime;
 import io.raceproof.agent.context.Backend;
@@ -85,6 +86,19 @@ class KafkaRecordingTest implements Backend {
         });
 
     assertThat(listOperationTypes().contains(KafkaOperation.Type.SEEK)).isEqualTo(expected);
+  }
+
+  @Test
+  void firstPollOfALoopDeclaresItsTopicsBeforeAnyRecord() {
+    ConsumerState state = ConsumerState.getState(new Object());
+    state.setTopics(List.of("orders", "refunds"));
+    assertThat(destinations).isEmpty();
+
+    try (Activation ignored = Tracer.activateWorker(null)) {
+      PollLoop.runPoll(() -> state.beginPoll(() -> false));
+    }
+
+    assertThat(destinations).containsExactly("orders", "refunds");
   }
 
   private void deliverRecord(boolean autoCommit, Consumer<ConsumerState> handler) {
