@@ -62,4 +62,4 @@ record did not show. That run preceded the trace filter and the limit on callers
 - A compensation that leaves the harmed key alone, such as a consumer that only cancels the losing order, is not seen.
 - A single-use thing that a consumer releases is not seen, because its mark has no amount.
 - A cancellation of another order looks like a compensation, so that occurrence is only an anomaly.
-- A write that sampling dropped counts as absent, unless the leader made the search.
+- A repairer that has no example yet is not awaited. [Lost and late events](bugs/repair-in-a-gap.md) count only for a known one.

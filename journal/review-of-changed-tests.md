@@ -54,10 +54,10 @@ None names an application, a key or a route of the corpus or the cases. These as
 | `Receipts.mayBeReceipt` | A shared value is a receipt only if its name ends in `id` or `location`, or it is long and neither a time nor a `status` | **A false report**, if one charge is named by a short `ref` and its replies differ in another field |
 | `ContentionBranches.collectUncontendedOutcomes` | A branch that a request takes alone on an ample quantity shows no contention | **A false report**, as changes-2 showed |
 | `OwnOutputs.copiesResults` | A stored word that a store returned is data, not a status | **A false report**: F2 |
-| `UntestedRepairs.findUntestedReader` | A request that reads only the key cannot repair it | **A false report**, as `open/slices/next-repair` shows |
+| `UntestedRepairs.findUntestedReader` | A request that reads only the key cannot repair it | **A false report**, as `finds/slices/next-repair` showed before [its fix](bugs/unrecognized-recounts.md) |
 | `SpuriousRejections.ABORT` | The owner accepts a request that overlap alone rejects with status 408, 409, 412, 423, 425, 429 or 503, because its client repeats it | **A cleared race**, if no client does |
-| `SpuriousRejections.isLock` | A key that a request writes twice is a lock, so any 4xx or 5xx status but 401, 403, 404 and 410 after a lost claim on it is an abort | **A cleared race**, as for a row that is created and then updated, whose loser gets status 500. `ShownHarmTest` (`twice-written-row`) shows it |
-| `MergedWorkItems.hasCumulativeEffect` | A job that only adds 1 keeps a statistic, and may run twice | **A cleared race**, if it counts stock or credits in units. `ShownHarmTest` (`unit-grant`) shows it |
+| `SpuriousRejections.isLock` | A key that a request writes twice is a lock, so any 4xx or 5xx status but 401, 403, 404 and 410 after a lost claim on it is an abort | **A cleared race**, as for a row that is created and then updated, whose loser gets status 500. [Fixed](bugs/spurious-rejection.md#what-counts-as-a-lock) |
+| `MergedWorkItems.hasCumulativeEffect` | A job that only adds 1 keeps a statistic, and may run twice | **A cleared race**, if it counts stock or credits in units. [Fixed](bugs/merged-work-items.md#a-job-that-adds-1) |
 | `IndirectRepairs` | A key without an id, or whose value is in another key's name, is a cache's generation. A prefix of letters, as in `v7`, is dropped | A repair is missed. It clears only after probes |
 | `Inputs`, `Question` | A request's word in a key is an id, unless the key has another id. Hosts that differ only in digits are one third party | A decision covers too much: C12 and changes-5 |
 | `Behavior` | A short number in a reply is a result code, not an id | An anomaly instead of a report |

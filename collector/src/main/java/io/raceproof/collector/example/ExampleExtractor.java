@@ -147,7 +147,11 @@ final class ExampleExtractor {
         }
         if (!job && access.type().isWrite() && access.type() != AccessType.APPEND) {
           examples.computeIfAbsent(
-              WriterSites.createSite(hashWriterSite(trace, event, access), resource.store(), keys),
+              WriterSites.createSite(
+                  hashWriterSite(trace, event, access),
+                  resource.store(),
+                  keys,
+                  countReadSites(trace, event, access)),
               site -> createExample(site, event, resource));
         }
         for (Event delivery : listDeliveries(event)) {
@@ -214,6 +218,30 @@ final class ExampleExtractor {
         write.type() == AccessType.INCREMENT && write.after().number() < write.before().number();
     return Hashing.combineHashes(
         hashMethods(event.site()), (delivery ? 2 : 0) + (subtracts ? 1 : 0));
+  }
+
+  /** Counts the sites of the handler of a plain {@code write} that have found a value before it. */
+  private static int countReadSites(Trace trace, Event event, Access write) {
+    if (write.type() != AccessType.WRITE) {
+      return 0;
+    }
+    return (int)
+        trace.events().stream()
+            .filter(read -> read.position().startMicros() <= event.position().startMicros())
+            .filter(
+                read ->
+                    read.site().service().equals(event.site().service())
+                        && read.site().endpoint().equals(event.site().endpoint()))
+            .filter(
+                read ->
+                    read.accesses().stream()
+                        .anyMatch(
+                            access ->
+                                access.type() == AccessType.READ
+                                    && showsValue(access.type(), access.before())))
+            .map(Event::site)
+            .distinct()
+            .count();
   }
 
   private static long hashSite(Event event) {

@@ -153,6 +153,19 @@ class ExampleServiceTest {
   }
 
   @Test
+  void writerKeepsTheExampleThatReadsMoreBeforeItsWrite() {
+    Trace recount =
+        startRequest("/debit").read("spent:1").access(AccessType.WRITE, "wallet:1").store();
+    startRequest("/debit").miss("limit:2").access(AccessType.WRITE, "wallet:2").store();
+
+    assertThat(
+            service.listExamples(
+                List.of(WriterSites.createQueryKey(new Resource(STORE, "wallet:9", "")))))
+        .extracting(example -> example.traceId())
+        .containsExactly(recount.traceId());
+  }
+
+  @Test
   void knownSiteCausesNoLookup() {
     for (int id = 0; id < 20; id++) {
       startRequest("/balance").read("balance:" + id).store();

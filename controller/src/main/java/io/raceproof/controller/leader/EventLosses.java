@@ -3,6 +3,9 @@ package io.raceproof.controller.leader;
 import io.raceproof.controller.state.ControllerState;
 import io.raceproof.controller.state.LostRanges;
 import io.raceproof.controller.state.Roster;
+import io.raceproof.protocol.cluster.EmitterProgress;
+import io.raceproof.protocol.cluster.MissingEvents;
+import io.raceproof.protocol.cluster.RosterEntry;
 import io.raceproof.protocol.cluster.ServiceLoss;
 import io.raceproof.protocol.cluster.WindowDefect;
 import io.raceproof.protocol.config.Configuration;
@@ -14,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -64,7 +68,7 @@ final class EventLosses {
     Map<String, Long> eventMicros = new TreeMap<>();
     Map<String, Long> callMicros = new HashMap<>();
     ranges
-        .filter(range -> range.fromMicros() <= throughMicros && range.throughMicros() >= fromMicros)
+        .filter(range -> overlapsRange(range, fromMicros, throughMicros))
         .forEach(
             range -> {
               long lastMicros = Math.min(range.throughMicros(), throughMicros);
@@ -88,6 +92,48 @@ final class EventLosses {
                       listSettings(configuration.services().get(service))));
         });
     return losses;
+  }
+
+  static MissingEvents getMissingEvents(
+      ControllerState state, CoverageTracker coverage, long fromMicros, long throughMicros) {
+    List<WindowDefect> defects =
+        coverage.listDefects(state).stream()
+            .filter(defect -> defect.overlapsRange(fromMicros, throughMicros))
+            .toList();
+    Stream<String> lostServices =
+        Stream.concat(
+                state.getLaterCalls().getLosses().listRanges().stream(),
+                listNewRanges(state, defects).stream())
+            .filter(range -> overlapsRange(range, fromMicros, throughMicros))
+            .map(LostRanges.Range::service);
+    Stream<String> unsealedServices =
+        state.getRoster().listEntries().stream()
+            .filter(entry -> entry.getState() == RosterEntry.State.LIVE)
+            .filter(entry -> getSealedMicros(state, coverage, entry) < throughMicros)
+            .map(entry -> entry.registration().origin().service());
+    Stream<String> delayedServices =
+        defects.stream()
+            .filter(defect -> !defect.permanent())
+            .flatMap(defect -> streamRanges(defect, state.getRoster()))
+            .map(LostRanges.Range::service);
+    return new MissingEvents(
+        lostServices.collect(Collectors.toSet()),
+        Stream.concat(unsealedServices, delayedServices).collect(Collectors.toSet()));
+  }
+
+  /** Returns the time through which the emitter of {@code entry} has no further events to send. */
+  static long getSealedMicros(ControllerState state, CoverageTracker coverage, RosterEntry entry) {
+    return Math.max(
+        coverage
+            .findProgress(state, entry.getEmitterId())
+            .map(EmitterProgress::sealedThroughMicros)
+            .orElse(0L),
+        entry.registration().startMicros());
+  }
+
+  private static boolean overlapsRange(
+      LostRanges.Range range, long fromMicros, long throughMicros) {
+    return range.fromMicros() <= throughMicros && range.throughMicros() >= fromMicros;
   }
 
   private static List<String> listSettings(@Nullable ServiceEntry entry) {

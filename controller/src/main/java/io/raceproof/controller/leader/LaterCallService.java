@@ -8,7 +8,6 @@ import io.raceproof.controller.state.LostRanges;
 import io.raceproof.controller.state.Recheck;
 import io.raceproof.controller.state.SignatureHistory;
 import io.raceproof.controller.state.StateCommand;
-import io.raceproof.protocol.cluster.EmitterProgress;
 import io.raceproof.protocol.cluster.LaterCalls;
 import io.raceproof.protocol.cluster.RosterEntry;
 import io.raceproof.protocol.cluster.ServiceLoss;
@@ -243,13 +242,7 @@ public final class LaterCallService {
     long sealedMicros = Long.MAX_VALUE;
     for (RosterEntry entry : state.getRoster().listEntries()) {
       if (entry.getState() == RosterEntry.State.LIVE) {
-        long emitterMicros =
-            coverage
-                .findProgress(state, entry.getEmitterId())
-                .map(EmitterProgress::sealedThroughMicros)
-                .orElse(0L);
-        sealedMicros =
-            Math.min(sealedMicros, Math.max(emitterMicros, entry.registration().startMicros()));
+        sealedMicros = Math.min(sealedMicros, EventLosses.getSealedMicros(state, coverage, entry));
       }
     }
     return new Arrivals(

@@ -52,7 +52,8 @@ public final class LeaderServices {
     collectors = new CollectorService(access, nodes, coverage, untested);
     DrainRate drainRate = new DrainRate();
     SpeculativeJobs speculations = new SpeculativeJobs();
-    leases = new LeaseService(access, nodes, untested, drainRate, speculations, configuration);
+    leases =
+        new LeaseService(access, nodes, coverage, untested, drainRate, speculations, configuration);
     BulkQueues queues = BulkQueues.create();
     admission =
         new AdmissionService(

@@ -9,6 +9,7 @@ import io.raceproof.controller.state.StateCommand;
 import io.raceproof.controller.state.StoredProof;
 import io.raceproof.protocol.cluster.DeployedBuild;
 import io.raceproof.protocol.cluster.LaterCalls;
+import io.raceproof.protocol.cluster.MissingEvents;
 import io.raceproof.protocol.cluster.NodeReport;
 import io.raceproof.protocol.cluster.ReplayInputs;
 import io.raceproof.protocol.cluster.ReplayJob;
@@ -49,6 +50,7 @@ final class LeaseService implements ReplayQueue {
 
   private final StateAccess access;
   private final NodeService nodes;
+  private final CoverageTracker coverage;
   private final LeaseTable leases = new LeaseTable();
   private final SlotUsage usage = new SlotUsage();
   private final JobSelector selector;
@@ -124,6 +126,7 @@ final class LeaseService implements ReplayQueue {
   LeaseService(
       StateAccess access,
       NodeService nodes,
+      CoverageTracker coverage,
       UntestedClasses untested,
       DrainRate drainRate,
       SpeculativeJobs speculations,
@@ -134,6 +137,7 @@ final class LeaseService implements ReplayQueue {
     withdrawals = new WithdrawalPolicy(access, configuration);
     this.access = access;
     this.nodes = nodes;
+    this.coverage = coverage;
     AtomicLong lastJobId = new AtomicLong();
     access.runLocked(state -> lastJobId.set(state.getJobs().getLastJobId()));
     this.selector = new JobSelector(untested, usage, leases, lastJobId.get());
@@ -166,6 +170,12 @@ final class LeaseService implements ReplayQueue {
               return () -> lease.readJob(access);
             })
         .readJob();
+  }
+
+  @Override
+  public MissingEvents getMissingEvents(long fromMicros, long throughMicros) throws IOException {
+    return access.callLocked(
+        state -> EventLosses.getMissingEvents(state, coverage, fromMicros, throughMicros));
   }
 
   private LeasedJob describeLease(ControllerState state, Job job, Instant now) {

@@ -17,9 +17,11 @@ import io.raceproof.protocol.cluster.EmitterRoster;
 import io.raceproof.protocol.cluster.FindingStore;
 import io.raceproof.protocol.cluster.LaterCalls;
 import io.raceproof.protocol.cluster.Member;
+import io.raceproof.protocol.cluster.MissingEvents;
 import io.raceproof.protocol.cluster.PackedCandidate;
 import io.raceproof.protocol.cluster.ReaderRegistry;
 import io.raceproof.protocol.cluster.ReplayJob;
+import io.raceproof.protocol.cluster.ReplayQueue;
 import io.raceproof.protocol.cluster.Role;
 import io.raceproof.protocol.cluster.ServicePatterns;
 import io.raceproof.protocol.cluster.WindowDefect;
@@ -230,6 +232,38 @@ class RecheckTest {
             : PROVEN);
 
     assertThat(leader.getOnlyFinding().state()).isEqualTo(expectedState);
+  }
+
+  @Test
+  void silentEmitterHasPendingEventsAndAGapHasLostOnes() throws IOException {
+    long startMicros = EpochMicros.of(leader.now);
+    long endMicros = EpochMicros.of(leader.now.plusSeconds(2));
+    ReplayQueue queue = leader.getService(ReplayQueue.class);
+    Origin origin = new Origin(7, "backoffice", "backoffice-0", "build-1");
+    leader.submitCommand(
+        new StateCommand.UpdateRoster(
+                List.of(new EmitterRegistration(origin, startMicros, "")),
+                List.of(),
+                List.of(),
+                List.of())
+            .encode());
+    assertThat(queue.getMissingEvents(startMicros, endMicros))
+        .isEqualTo(new MissingEvents(Set.of(), Set.of("backoffice")));
+    assertThat(queue.getMissingEvents(0, startMicros)).isEqualTo(MissingEvents.NONE);
+
+    sendDefects(
+        List.of(
+            new WindowDefect(
+                new MissingEvidence(MissingEvidence.Cause.GAP, 7, 3, 3, ""),
+                endMicros,
+                endMicros,
+                WindowDefect.Scope.ALL,
+                Set.of(),
+                /* permanent= */ true)));
+
+    assertThat(queue.getMissingEvents(startMicros, endMicros).lostServices())
+        .containsExactly("backoffice");
+    assertThat(queue.getMissingEvents(0, startMicros)).isEqualTo(MissingEvents.NONE);
   }
 
   @Test

@@ -41,6 +41,14 @@ public interface ReplayQueue {
    */
   default void yieldJob(String workerId, long jobId) throws IOException {}
 
+  /**
+   * Returns the services that lack events between the two times. A controller of an earlier release
+   * refuses the call.
+   */
+  default MissingEvents getMissingEvents(long fromMicros, long throughMicros) throws IOException {
+    return MissingEvents.NONE;
+  }
+
   void completeJob(String workerId, long jobId, Verdict verdict, ReplayInputs inputs)
       throws IOException;
 }

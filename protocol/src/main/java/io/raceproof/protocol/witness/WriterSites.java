@@ -11,8 +11,9 @@ public final class WriterSites {
 
   private WriterSites() {}
 
-  public static ReaderSite createSite(long id, String store, KeyTemplate keys) {
-    return new ReaderSite(id, STORE_PREFIX + store, keys, 1);
+  /** An example with a higher {@code readSiteCount} shows more sources of the written value. */
+  public static ReaderSite createSite(long id, String store, KeyTemplate keys, int readSiteCount) {
+    return new ReaderSite(id, STORE_PREFIX + store, keys, 1 + readSiteCount);
   }
 
   /** Returns the resource by which a query for examples finds the writers of {@code key}. */

@@ -83,7 +83,7 @@ public record LaterWriteSearch(
     return losses.stream()
         .anyMatch(
             loss ->
-                loss.service().equals(repair.example().event().origin().service())
+                loss.service().equals(repair.getService())
                     && loss.lastEventMicros()
                         >= repair.raced().getLastWrite().position().startMicros());
   }

@@ -9,7 +9,9 @@ import io.raceproof.protocol.event.EventKind;
 import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.protocol.event.Resource;
+import io.raceproof.protocol.event.Site;
 import io.raceproof.protocol.event.Trace;
+import io.raceproof.protocol.event.ValueSummary;
 import io.raceproof.protocol.finding.ProofKind;
 import io.raceproof.protocol.witness.KeyTemplate;
 import io.raceproof.protocol.witness.OperationQuery;
@@ -21,6 +23,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * A request or consumer whose write may undo a race on a key, judged by its recorded example. A
@@ -72,8 +75,9 @@ record PossibleRepair(RacedKey raced, Write example, Kind kind) {
                           new PossibleRepair(raced, other, Kind.RECOMPUTATION).refillsKey(write));
       for (Kind kind : Kind.values()) {
         PossibleRepair repair = new PossibleRepair(raced, write, kind);
-        if (!repair.isRaceItself()
-            && repair.fitsExample(refills)
+        if ((repair.isRaceItself()
+                ? repair.recomputesInRacedEndpoint()
+                : repair.fitsExample(refills))
             && repairs.stream().noneMatch(repair::isSameAs)) {
           repairs.add(repair);
         }
@@ -113,6 +117,34 @@ record PossibleRepair(RacedKey raced, Write example, Kind kind) {
         && (!Events.isDelivery(getRoot(example))
             || raced.writes().stream()
                 .anyMatch(write -> isSameWriter(write.event(), /* byRoot= */ true)));
+  }
+
+  /**
+   * Whether the race's own endpoint has a path that the race did not take, on which it reads a
+   * source before it replaces the value. Code that does so for a missing value only fills a cache.
+   */
+  boolean recomputesInRacedEndpoint() {
+    if (kind != Kind.RECOMPUTATION
+        || example.access().type() != AccessType.WRITE
+        || !isRaceItself()) {
+      return false;
+    }
+    Set<String> sources = raced.collectOtherPatterns(AccessType::isWrite);
+    sources.removeAll(raced.collectOtherPatterns(type -> type == AccessType.READ));
+    return readsBeforeWrite(sources)
+        && example
+            .streamEarlierAccesses()
+            .filter(earlier -> earlier.resource().overlaps(example.getKey()))
+            .noneMatch(earlier -> earlier.before().kind() == ValueSummary.Kind.ABSENT);
+  }
+
+  String getService() {
+    return example.event().origin().service();
+  }
+
+  String describeWriter() {
+    Site site = example.event().site();
+    return site.service() + " (" + site.endpoint() + ")";
   }
 
   boolean isSameWriter(Event event, boolean byRoot) {
@@ -157,7 +189,12 @@ record PossibleRepair(RacedKey raced, Write example, Kind kind) {
       return false;
     }
     if (kind != Kind.COMPENSATION) {
-      return !write.after().isKnownEqual(raced.getFinalValue(write.resource()));
+      return raced.writes().stream()
+              .noneMatch(
+                  own ->
+                      own.event().position().traceId() == event.position().traceId()
+                          && isSameWriter(own.event(), /* byRoot= */ true))
+          && !write.after().isKnownEqual(raced.getFinalValue(write.resource()));
     }
     OptionalLong delta = RacedKey.computeDelta(write, raced.getFinalValue(write.resource()));
     Set<Long> racedDeltas = raced.collectDeltas();
@@ -190,13 +227,20 @@ record PossibleRepair(RacedKey raced, Write example, Kind kind) {
     if (type == AccessType.DELETE) {
       return (automatic || !readsKey()) && (kind == Kind.RECOMPUTATION) == refills;
     }
-    boolean blind = type == AccessType.WRITE && !readsKey();
+    boolean blind = (type == AccessType.WRITE || derivesFromSource()) && !readsKey();
     boolean recomputes = readsSource() ? blind || automatic : blind && automatic;
     return kind == Kind.RECOMPUTATION ? recomputes : blind && !recomputes;
   }
 
-  /** An atomic write whose values the store does not return may add any amount. */
+  /**
+   * An atomic write whose values the store does not return may add any amount, and so may a recount
+   * of data that the race wrote.
+   */
   private boolean mayCompensate() {
+    if (example.access().type() == AccessType.WRITE
+        && readsBeforeWrite(raced.collectOtherPatterns(AccessType::isWrite))) {
+      return true;
+    }
     OptionalLong delta = example.findDelta();
     Set<Long> racedDeltas = raced.collectDeltas();
     if (delta.isEmpty()) {
@@ -205,6 +249,24 @@ record PossibleRepair(RacedKey raced, Write example, Kind kind) {
     return racedDeltas.isEmpty()
         || racedDeltas.stream()
             .anyMatch(other -> Long.signum(other) == -Long.signum(delta.getAsLong()));
+  }
+
+  /** Whether the statement computes the value from data that the race wrote, as a subquery does. */
+  private boolean derivesFromSource() {
+    return example.access().type() == AccessType.UPDATE
+        && readsAnyPattern(
+            example.event().accesses().stream(), raced.collectOtherPatterns(AccessType::isWrite));
+  }
+
+  private boolean readsBeforeWrite(Set<String> patterns) {
+    return readsAnyPattern(example.streamEarlierAccesses(), patterns);
+  }
+
+  private static boolean readsAnyPattern(Stream<Access> accesses, Set<String> patterns) {
+    return accesses
+        .filter(access -> access.type() == AccessType.READ)
+        .map(access -> StoreDrivers.getPattern(access.resource().withoutField()))
+        .anyMatch(patterns::contains);
   }
 
   private boolean readsKey() {

@@ -1,7 +1,9 @@
 package io.raceproof.replay.worker;
 
 import io.raceproof.protocol.cluster.LaterCalls;
+import io.raceproof.protocol.cluster.MissingEvents;
 import io.raceproof.protocol.cluster.OperationSource;
+import io.raceproof.protocol.cluster.ReplayQueue;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Protocol;
@@ -22,6 +24,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -36,11 +39,15 @@ import java.util.stream.Collectors;
  */
 record RepairingWrites(
     OperationSource operations,
+    ReplayQueue leader,
     CollectorReaders examples,
     List<LaterCalls> known,
     Candidate candidate) {
   static final String GAP_REASON =
       " may have repaired the key, and the collectors no longer hold the writes of that time, or hold too many to search; the next occurrence will show it";
+
+  static final String LOSS_REASON =
+      " may have repaired the key, and the collectors have not received all of that service's events of that time; the next occurrence will show it";
 
   /** For work that may follow the race by itself. It is below the logs' retention. */
   private static final Duration AUTOMATIC_TIMEOUT = Duration.ofSeconds(60);
@@ -54,7 +61,10 @@ record RepairingWrites(
   /** It doubles with each repetition of the test, so the last one follows the longest timeout. */
   private static final Duration FIRST_INTERVAL = Duration.ofSeconds(5);
 
-  private static final int MAX_REPETITION_COUNT = 5;
+  /** Five reach the longest timeout, and the others wait for a writer's delayed batches. */
+  private static final int MAX_REPETITION_COUNT = 9;
+
+  private static final Duration BATCH_POLL_INTERVAL = Duration.ofSeconds(5);
 
   /**
    * The verdict by what production has written so far.
@@ -69,12 +79,16 @@ record RepairingWrites(
     Result result = first;
     for (int count = 0; count < MAX_REPETITION_COUNT && !result.delay.isZero(); count++) {
       sleeper.sleep(Math.min(result.delay.toMillis() + 1, FIRST_INTERVAL.toMillis() << count));
-      result = testVerdict(first.verdict);
+      result = testVerdict(first.verdict, /* awaitsBatches= */ count < MAX_REPETITION_COUNT - 1);
     }
     return result.verdict;
   }
 
   Result testVerdict(Verdict verdict) throws IOException {
+    return testVerdict(verdict, /* awaitsBatches= */ true);
+  }
+
+  private Result testVerdict(Verdict verdict, boolean awaitsBatches) throws IOException {
     if (!(verdict instanceof Verdict.Reproduced reproduced)) {
       return new Result(verdict, Duration.ZERO);
     }
@@ -90,7 +104,7 @@ record RepairingWrites(
       return new Result(verdict, Duration.ZERO);
     }
     try {
-      return testProof(reproduced, assessment, certificate, claim);
+      return testProof(reproduced, assessment, certificate, claim, awaitsBatches);
     } catch (SandboxException tooManyExamples) {
       return createResult(
           reproduced, assessment.markUnwitnessed(tooManyExamples.toVerdict().reason()));
@@ -101,7 +115,8 @@ record RepairingWrites(
       Verdict.Reproduced reproduced,
       Assessment assessment,
       Certificate certificate,
-      Certificate.Claim claim)
+      Certificate.Claim claim,
+      boolean awaitsBatches)
       throws IOException {
     LaterWriteSearch search =
         new LaterWriteSearch(operations, candidate, certificate.declarations());
@@ -109,13 +124,28 @@ record RepairingWrites(
     List<RacedKey> keys = RacedKey.listKeys(candidate);
     List<Resource> harmed = listHarmedResources(keys, certificate, claim.subject());
     List<PossibleRepair> repairs = listRepairs(keys, harmed, certificate, claim);
+    Duration maxStaleness = certificate.declarations().maxStaleness();
+    Duration timeout =
+        repairs.stream().anyMatch(PossibleRepair::isAutomatic)
+                || (!computeDelay(AUTOMATIC_TIMEOUT, maxStaleness, nowMicros).isZero()
+                    && feedsRelay(keys))
+            ? AUTOMATIC_TIMEOUT
+            : CALLER_TIMEOUT;
+    Duration delay =
+        repairs.isEmpty() && timeout.equals(CALLER_TIMEOUT)
+            ? Duration.ZERO
+            : computeDelay(timeout, maxStaleness, nowMicros);
+    // A batch that arrives after the search below must not count as received.
+    MissingEvents missing =
+        repairs.isEmpty() || !delay.isZero()
+            ? MissingEvents.NONE
+            : fetchMissingEvents(timeout, search.getDeadlineMicros(), nowMicros);
     Optional<Assessment> doubt =
         examples.mayLackReaders()
             ? Optional.of(assessment.markUnwitnessed(Assessment.ABSENT_READERS_REASON))
             : Optional.empty();
     for (PossibleRepair repair : repairs) {
-      Site site = repair.example().event().site();
-      String writer = site.service() + " (" + site.endpoint() + ")";
+      String writer = repair.describeWriter();
       Optional<LaterCalls> found = search.searchRepair(repair, known, /* complete= */ false);
       if (found.isEmpty()) {
         doubt = doubt.or(() -> Optional.of(assessment.markUnwitnessed(writer + GAP_REASON)));
@@ -123,21 +153,37 @@ record RepairingWrites(
         return createResult(reproduced, assessment.markOffset(describeRepair(writer, repair)));
       }
     }
+    for (PossibleRepair repair : repairs) {
+      boolean pending = missing.pendingServices().contains(repair.getService());
+      if (missing.lostServices().contains(repair.getService()) || (pending && !awaitsBatches)) {
+        // Unlike a mere doubt, this also withdraws a report that preceded the loss.
+        return createResult(
+            reproduced, assessment.markOffset(repair.describeWriter() + LOSS_REASON));
+      }
+      delay = pending ? BATCH_POLL_INTERVAL : delay;
+    }
     if (doubt.isPresent()) {
       return createResult(reproduced, doubt.get());
-    }
-    Duration maxStaleness = certificate.declarations().maxStaleness();
-    Duration delay = computeDelay(AUTOMATIC_TIMEOUT, maxStaleness, nowMicros);
-    if (!delay.isZero()
-        && repairs.stream().noneMatch(PossibleRepair::isAutomatic)
-        && !feedsRelay(keys)) {
-      delay =
-          repairs.isEmpty() ? Duration.ZERO : computeDelay(CALLER_TIMEOUT, maxStaleness, nowMicros);
     }
     if (!repairs.isEmpty() && delay.isZero() && nowMicros < search.getDeadlineMicros()) {
       examples.forgetWriters();
     }
     return new Result(reproduced, delay);
+  }
+
+  /** Covers {@code timeout} after the race, or the time to the deadline once that has passed. */
+  private MissingEvents fetchMissingEvents(Duration timeout, long deadlineMicros, long nowMicros)
+      throws IOException {
+    long endMicros = candidate.witness().endMicros();
+    try {
+      return leader.getMissingEvents(
+          endMicros,
+          nowMicros < deadlineMicros
+              ? endMicros + TimeUnit.MICROSECONDS.convert(timeout)
+              : deadlineMicros);
+    } catch (NoSuchElementException earlierRelease) {
+      return MissingEvents.NONE;
+    }
   }
 
   private static Result createResult(Verdict.Reproduced verdict, Assessment assessment) {
@@ -179,8 +225,9 @@ record RepairingWrites(
             .filter(repair -> repair.kind().undoesProof(claim.kind()))
             .filter(
                 repair ->
-                    replayedWrites.stream()
-                        .noneMatch(write -> repair.isSameWriter(write, /* byRoot= */ true)))
+                    repair.recomputesInRacedEndpoint()
+                        || replayedWrites.stream()
+                            .noneMatch(write -> repair.isSameWriter(write, /* byRoot= */ true)))
             .forEach(repairs::add);
       }
     }

@@ -305,7 +305,7 @@ public final class SandboxWorker implements AutoCloseable {
                   ? CandidateProver.listPredictedActors(verdict, candidate)
                   : List.of());
       RepairingWrites repairs =
-          new RepairingWrites(collectors, readers, job.laterCalls(), candidate);
+          new RepairingWrites(collectors, queue, readers, job.laterCalls(), candidate);
       RepairingWrites.Result tested =
           job.bundle() == null
               ? repairs.testVerdict(verdict)
@@ -385,7 +385,8 @@ public final class SandboxWorker implements AutoCloseable {
               instanceof Verdict.Reproduced reproduced
           && Reporting.PROVEN.deriveState(reproduced.proof().assessment(), Decision.UNDECIDED)
               == FindingState.CONFIRMED
-          && new RepairingWrites(collectors, readers, leased.job.laterCalls(), leased.candidate)
+          && new RepairingWrites(
+                  collectors, queue, readers, leased.job.laterCalls(), leased.candidate)
               .testVerdict(reproduced)
               .equals(new RepairingWrites.Result(reproduced, Duration.ZERO))
           && slots.isOpen(slot)) {

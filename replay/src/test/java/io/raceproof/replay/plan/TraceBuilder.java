@@ -188,6 +188,9 @@ public final class TraceBuilder {
   public TraceBuilder addRedis(long micros, String exchange) {
     String[] parts = exchange.split(" -> ", 2);
     RedisRequest request = RedisRequest.of(parseCommand(parts[0]));
+    if (parts[1].equals("(nil)")) {
+      return addRedisEvent(micros, request, RedisValue.Nil.INSTANCE);
+    }
     RedisValue reply =
         parts[1].startsWith("[")
             ? RedisValue.ofTexts(splitWords(parts[1].substring(1, parts[1].length() - 1)))

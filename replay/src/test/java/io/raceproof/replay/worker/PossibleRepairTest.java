@@ -90,6 +90,41 @@ class PossibleRepairTest {
         .isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "GET item:1002 -> 90; GET spent:1002 -> 20, true",
+    "GET item:1002 -> 90, false",
+    "GET item:1002 -> 90; GET limit:1002 -> 20, false",
+    "GET item:1002 -> (nil); GET spent:1002 -> 20, false"
+  })
+  void racedEndpointRecomputesOnlyIfItReadsASourceDespiteAStoredValue(
+      String reads, boolean expected) {
+    String writes = "; SET item:1002 80 -> OK; INCRBY spent:1002 10 -> 30";
+    RacedKey raced = createRace(createTrace("/debit", "GET item:1002 -> 100" + writes));
+
+    assertThat(listKinds(raced, createTrace("/debit", reads + writes)))
+        .isEqualTo(expected ? List.of(Kind.RECOMPUTATION) : List.of());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ledger:1002, true", "rates:1002, false"})
+  void statementRecomputesOnlyIfItsSubqueryReadsASource(String subqueryKey, boolean expected) {
+    RacedKey raced =
+        createRace(
+            createTrace(
+                "/debit",
+                "GET item:1002 -> 100; SET item:1002 80 -> OK; SET ledger:1002 20 -> OK"));
+    List<Event> events = createTrace("/recount/1002", "GET item:1002 -> 0").events();
+    List<Access> accesses =
+        List.of(
+            Access.of(new Resource(raced.key().store(), subqueryKey, ""), AccessType.READ),
+            Access.of(raced.key(), AccessType.UPDATE));
+    Trace recount =
+        new Trace(1, List.of(events.get(0), copyEvent(events.get(1), "/recount", accesses)));
+
+    assertThat(listKinds(raced, recount).contains(Kind.RECOMPUTATION)).isEqualTo(expected);
+  }
+
   private static boolean isCompensation(RacedKey raced, Trace later) {
     Write write = Write.streamWrites(later).findFirst().orElseThrow();
     return PossibleRepair.listRepairs(raced, List.of(later)).stream()

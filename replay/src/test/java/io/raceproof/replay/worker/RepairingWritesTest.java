@@ -6,6 +6,10 @@ import io.raceproof.protocol.cluster.CollectorDirectory;
 import io.raceproof.protocol.cluster.ExampleSource;
 import io.raceproof.protocol.cluster.LaterCalls;
 import io.raceproof.protocol.cluster.LogRange;
+import io.raceproof.protocol.cluster.MissingEvents;
+import io.raceproof.protocol.cluster.ReplayInputs;
+import io.raceproof.protocol.cluster.ReplayJob;
+import io.raceproof.protocol.cluster.ReplayQueue;
 import io.raceproof.protocol.cluster.ServiceLoss;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.config.Declarations;
@@ -36,13 +40,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A race on the key {@code item:1002} ends at time 0, and its proof is witnessed. */
-class RepairingWritesTest implements CollectorDirectory, ExampleSource {
+class RepairingWritesTest implements CollectorDirectory, ExampleSource, ReplayQueue {
   private static final long SECOND = 1_000_000;
   private static final String KEY = "item:1002";
   private static final Declarations DECLARATIONS =
@@ -53,6 +58,11 @@ class RepairingWritesTest implements CollectorDirectory, ExampleSource {
   private final CollectorReaders examples = new CollectorReaders(this, Runnable::run);
   private List<LaterCalls> known = List.of();
   private long nowMicros = 2 * SECOND;
+
+  /** The time through which the writers' service has sent its events, and that of a lost one. */
+  private LongSupplier sealedMicros = () -> nowMicros;
+
+  private long lostMicros = Long.MIN_VALUE;
   private long lastTraceId = 100;
 
   /** The commands of two requests, which alternate. */
@@ -96,6 +106,9 @@ class RepairingWritesTest implements CollectorDirectory, ExampleSource {
     "OVERSELL, request, GET item:ID -> -1; SET item:ID 0 -> OK, true",
     "OVERSELL, request, INCRBY item:ID 50 -> 49, false",
     "OVERSELL, request, DECR item:ID -> -2, false",
+    "OVERSELL, request, DEL outbox:7 -> 1; GET outbox:8 -> a; SET item:ID 0 -> OK, true",
+    "OVERSELL, request, GET outbox:8 -> a; SET item:ID -1 -> OK, false",
+    "OVERSELL, request, GET outbox:8 -> a; SET item:ID 49 -> OK, false",
     "OVERSELL, consumer, SET item:ID 0 -> OK, false"
   })
   void onlyAWriteThatMayUndoTheHarmOffsetsIt(
@@ -207,6 +220,40 @@ class RepairingWritesTest implements CollectorDirectory, ExampleSource {
     assertThat(awaitAssessment(Race.OVERSELL).unwitnessedReason()).contains("too many to search");
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, 3, true", "2, 30, false", "70, 30, true", "70, 61, false"})
+  void lostEventsOfAWriterOffsetTheProofOfTheirTime(
+      long nowSeconds, long lostSecond, boolean offset) throws Exception {
+    nowMicros = nowSeconds * SECOND;
+    lostMicros = lostSecond * SECOND;
+    assertThat(awaitAssessment(Race.OVERSELL).isWitnessed()).isTrue();
+    nowMicros = nowSeconds * SECOND;
+    addExample("request", "INCR item:ID -> 0");
+
+    Assessment assessment = awaitAssessment(Race.OVERSELL);
+
+    assertThat(assessment.offset()).isEqualTo(offset);
+    assertThat(assessment.isWitnessed()).isEqualTo(!offset);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "request, 30, true",
+    "request, 90, false",
+    "consumer, 80, true",
+    "consumer, 95, false"
+  })
+  void reportWaitsForTheBatchesOfASilentWriter(String trigger, long resumeSecond, boolean witnessed)
+      throws Exception {
+    addExample(trigger, "INCR item:ID -> 0");
+    sealedMicros = () -> nowMicros < resumeSecond * SECOND ? SECOND : nowMicros;
+
+    Assessment assessment = awaitAssessment(Race.OVERSELL);
+
+    assertThat(assessment.isWitnessed()).isEqualTo(witnessed);
+    assertThat(assessment.offset()).isEqualTo(!witnessed);
+  }
+
   private void addExample(String trigger, String commands) {
     exampleTraces.add(createWriter(trigger, commands, "1001", -9 * SECOND));
   }
@@ -269,7 +316,7 @@ class RepairingWritesTest implements CollectorDirectory, ExampleSource {
   }
 
   private RepairingWrites createGate(Race race) {
-    return new RepairingWrites(this, examples, known, createCandidate(race));
+    return new RepairingWrites(this, this, examples, known, createCandidate(race));
   }
 
   private RepairingWrites.Result testVerdict(Race race) throws IOException {
@@ -296,6 +343,28 @@ class RepairingWritesTest implements CollectorDirectory, ExampleSource {
         kind,
         new Certificate.Claim(
             kind, new Certificate.Difference(Certificate.Difference.Kind.KEY, KEY, ""), List.of()));
+  }
+
+  @Override
+  public MissingEvents getMissingEvents(long fromMicros, long throughMicros) {
+    return new MissingEvents(
+        lostMicros >= fromMicros && lostMicros <= throughMicros ? Set.of("shop") : Set.of("other"),
+        sealedMicros.getAsLong() < throughMicros ? Set.of("shop") : Set.of("other"));
+  }
+
+  @Override
+  public ReplayJob leaseJob(String workerId, Set<String> warmServices) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public LeaseStatus renewLease(String workerId, long jobId) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void completeJob(String workerId, long jobId, Verdict verdict, ReplayInputs inputs) {
+    throw new UnsupportedOperationException();
   }
 
   @Override
@@ -326,7 +395,7 @@ class RepairingWritesTest implements CollectorDirectory, ExampleSource {
         .map(
             site ->
                 new Example(
-                    job ? site : WriterSites.createSite(site.id(), site.store(), site.keys()),
+                    job ? site : WriterSites.createSite(site.id(), site.store(), site.keys(), 0),
                     trace.traceId(),
                     0,
                     0));
