@@ -5,8 +5,8 @@ The table has the bugs that were known at `16e159c7`, and all that were found in
 
 | State | Meaning | Rows |
 |---|---|---|
-| Fixed | The named test guards the fix | 270 |
-| Open | The named test or case is expected to fail, and a named command has shown the bug. A bug that is partly fixed is open, with what remains | 229 |
+| Fixed | The named test guards the fix | 276 |
+| Open | The named test or case is expected to fail, and a named command has shown the bug. A bug that is partly fixed is open, with what remains | 223 |
 | No possible fix | A journal entry shows that | 3 |
 | Scope | A [limit](../docs/limits.md) that breaks no promise | 11 |
 
@@ -224,7 +224,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | peak-2 | `status` is silent or wrong while no window is decided | Fixed | `LeaderLoadTest` | [status-silent-on-stalled-windows](bugs/status-silent-on-stalled-windows.md) |
 | peak-3 | Collectors are admitted several times at a start | Fixed | `LeaderLoadTest` | [collector-added-repeatedly](bugs/collector-added-repeatedly.md). The cause was read from the code |
 | speedups-1 | A rerun clears a wrong fix that fails only on a cache miss | Fixed | `RerunIT`, `LazyLoadsTest`, `finds/slices/lazy-lock`, `finds/slices/cold-lock` | [lazy-load-cleared-a-wrong-fix](bugs/lazy-load-cleared-a-wrong-fix.md) |
-| speedups-2 | A lost update that the next request repairs from a note in memory is reported | Open | `open/slices/next-repair` | |
+| speedups-2 | A lost update that the next request repairs from a note in memory is reported | Fixed | `PossibleRepairTest`, `finds/slices/next-repair` | [unrecognized-recounts](bugs/unrecognized-recounts.md) |
 | peak-4 | Emitters try a lost zone's collectors in turn, and are late for a minute | Fixed | `ZoneTest`, `CollectorRotationTest`, `SocketTransportTest` | [emitters-walked](bugs/emitters-walked-through-a-lost-zone.md) |
 | peak-5 | A collector that died long ago blocks replays at the next failure | Fixed | `ReplacedCollectorTest` | [replaced-collector](bugs/replaced-collector-blocked-replays.md) |
 | peak-6 | A replay that starts 32 processes can fail in a sort | Fixed | None | [sort-by-a-changing-key](bugs/sort-by-a-changing-key.md) |
@@ -445,7 +445,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | fixes-28 | The rerun of an older bundle without its callers misses a check that moves into them | Open | None | [rerun-of-a-slice](bugs/rerun-of-a-slice.md) |
 | fixes-29 | A race is an anomaly if its validation cannot run, as when the sandbox lacks memory for all services | Open | None | [whole-run-validation](whole-run-validation.md) |
 | fixes-30 | Copied headers that reach different processes, or an older agent, still split a trace | Open | None | [hop-forwards-all-headers](bugs/hop-forwards-all-headers.md). Consecutive copies to two services give no finding (`finds/slices/hop-split`). Overlapping ones and an older agent are untested |
-| fixes-31 | A lagging consumer is not awaited if it has never had a message, is a second group, or has a channel with an id | Open | `WaitingAssemblyTest` (`second-group`), `WaitingAssemblyTest` (`unknown-consumer`) | [lagging-consumer](bugs/lagging-consumer.md) |
+| fixes-31 | A lagging consumer is not awaited if it has never had a message, is a second group, or has a channel with an id | Open | `WaitingAssemblyTest` (`second-group`), `WaitingAssemblyTest` (`unknown-consumer`) | [lagging-consumer](bugs/lagging-consumer.md). Fixed for a Redis or Kafka loop that has polled (`PollCallTest`, `KafkaRecordingTest`) |
 | fixes-32 | A redelivery after a crash or rebalance, and a plain loop's retry from memory, are not seen | Open | None | [ignored-redelivery](bugs/ignored-redelivery.md) |
 | fixes-33 | A candidate does not wait for a timer that has not fired, or a queue that no worker has polled | Open | None | [background-work-counted-as-finished](bugs/background-work-counted-as-finished.md). A timer no longer clears a race (`OutsideWorkIT`) |
 | fixes-34 | A repair by a stored routine or `COPY` is not seen | Open | `SqlClassifierTest` (`routine-repair`) | [unrecorded-repair-jobs](bugs/unrecorded-repair-jobs.md) |
@@ -524,7 +524,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | changes-3 | A stub's decision counts as an echo of an unrelated flag | Fixed | `DivergentRepliesTest`, `finds/changes/echo-flag` | A regression since `a593721b` |
 | changes-4 | One charge with two request ids is reported as a double charge | Fixed | `ThirdPartyRepeatTest`, `finds/changes/attempt-id` | [request-id-taken-for-receipt](bugs/request-id-taken-for-receipt.md) |
 | changes-5 | After eight other words, a decision for one key pattern accepts the loss of another | Fixed | `OutcomeTargetTest`, `finds/changes/ninth-word` | [decision-after-the-ninth-word](bugs/decision-after-the-ninth-word.md) |
-| changes-6 | A correct `INCR` lock whose loser gets status 400 is `inconclusive` | Open | `open/changes/counter-lock` | A regression since `a593721b` |
+| changes-6 | A correct `INCR` lock whose loser gets status 400 is `inconclusive` | Fixed | `ShownHarmTest`, `finds/changes/counter-lock` | [spurious-rejection](bugs/spurious-rejection.md) |
 | repairs-1 | An oversell has no finding if its `UPDATE` returns a subquery | Fixed | `finds/repairs/returned-subquery` | A regression of the fix for maintenance-2 |
 | repairs-2 | Restocking another product by a second key makes an oversell an anomaly | Fixed | `finds/repairs/other-restock` | A regression of the fix for checkouts-4 and -5. [ordinary-write-taken-for-repair](bugs/ordinary-write-taken-for-repair.md) |
 | repairs-3 | A further SQL decrement, or a script that refuses a sale, makes an oversell an anomaly | Fixed | `finds/repairs/later-writeoff`, `finds/repairs/refused-script` | A regression of the fix for checkouts-4 and -5. [ordinary-write-taken-for-repair](bugs/ordinary-write-taken-for-repair.md) |
@@ -532,13 +532,13 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | repairs-5 | The checkout of a cart that lost an item makes that loss an anomaly | Fixed | `finds/repairs/later-checkout` | A regression of the fix for checkouts-4 and -5. [ordinary-write-taken-for-repair](bugs/ordinary-write-taken-for-repair.md) |
 | repairs-6 | 32 later writes of its key within `max_staleness` make an oversell an anomaly | Open | `open/repairs/busy-key` | A regression of the fix for checkouts-4 and -5. [ordinary-write-taken-for-repair](bugs/ordinary-write-taken-for-repair.md) |
 | repairs-7 | Instances with default redaction keys make a race without tokens `incomplete` | Fixed | `finds/repairs/two-default-keys` | A regression of the fix for maintenance-3 |
-| repairs-8 | A compensated oversell is reported if the compensating process is paused for 90 s or killed right after its write | Open | `open/repairs/late-repair`, `open/repairs/lost-repair` | The fix for checkouts-4 and -5 is incomplete |
-| repairs-9 | A race is reported although a recount repairs it, after a cancellation or in one SQL statement | Open | `open/repairs/recounted-cancel`, `open/repairs/sql-recount` | The fix for checkouts-4 and -5 is incomplete |
+| repairs-8 | A compensated oversell is reported if the compensating process is paused for 90 s or killed right after its write | Fixed | `RepairingWritesTest`, `finds/repairs/late-repair`, `finds/repairs/lost-repair` | [repair-in-a-gap](bugs/repair-in-a-gap.md) |
+| repairs-9 | A race is reported although a recount repairs it, after a cancellation or in one SQL statement | Fixed | `PossibleRepairTest`, `finds/repairs/recounted-cancel`, `finds/repairs/sql-recount` | [unrecognized-recounts](bugs/unrecognized-recounts.md) |
 | repairs-12 | An oversell is an anomaly after a restock of exactly its amount on another row, or a refused sale by `EVALSHA`. One statement that compensates two orders is not recognized | Open | None | Found by reading. [ordinary-write-taken-for-repair](bugs/ordinary-write-taken-for-repair.md) |
 | repairs-10 | One refund search repeats for ever, so that real double charges are withdrawn | Fixed | `WitnessLookupTest` | [one-search-starves-the-others](bugs/one-search-starves-the-others.md) |
 | repairs-11 | A third request's race leaves a harmless pair on a shared row `inconclusive` | Open | None | [work-outside-the-trace](bugs/work-outside-the-trace.md) |
-| audit-1 | A server error that only an overlap causes is cleared if its request writes the key twice | Open | `ShownHarmTest` (`twice-written-row`) | [review-of-changed-tests](review-of-changed-tests.md#the-oracles-rules-since-16e159c7). Shown only in the oracle's model |
-| audit-2 | A work item that two requests store is cleared if its job adds 1 | Open | `ShownHarmTest` (`unit-grant`) | [review-of-changed-tests](review-of-changed-tests.md#the-oracles-rules-since-16e159c7). Shown only in the oracle's model |
+| audit-1 | A server error that only an overlap causes is cleared if its request writes the key twice | Fixed | `ShownHarmTest` | [spurious-rejection](bugs/spurious-rejection.md) |
+| audit-2 | A work item that two requests store is cleared if its job adds 1 | Fixed | `ShownHarmTest` | [merged-work-items](bugs/merged-work-items.md) |
 | maintenance-1 | A lock that fails with two waiters is `fixed`, and its races are then never reported | Fixed | `IncompleteFixIT`, `FindingLifecycleTest`, `finds/maintenance/wait-without-acquiring`, `finds/maintenance/poll-then-set`, `finds/maintenance/removed-lock-entry` | [locks-that-fail-in-a-queue](bugs/locks-that-fail-in-a-queue.md) |
 | maintenance-2 | An `UPDATE` that reads its own row from a snapshot is `fixed` and `refuted` | Fixed | `SqlClassifierTest`, `SqlStoreIT`, `finds/maintenance/self-join-increment`, `finds/maintenance/subquery-with-overdraft-check` | [reads-outside-the-model](bugs/reads-outside-the-model.md) |
 | maintenance-3 | A rotation of `redaction.key` gives a false report | Fixed | `CandidateAssemblyTest`, `StoreIdentityTrackerTest`, `finds/maintenance/double-click-in-key-rotation`, `finds/maintenance/redaction-key-rotation` | [two-redaction-keys](bugs/two-redaction-keys.md). Races between two keys are missed, with an alert |
