@@ -7,5 +7,6 @@
 - **Fix:** If the two paths differ, the first run is repeated, so that both follow a run of the same actor.
 - **Options:** Sending the comparisons when a task ends removes the shift itself. It also changes what threshold searches and probes see, so it needs a run of the whole corpus, and was not tried.
 - **Test:** `SqlFixRerunIT.clearsCorrectFixes` allows two searches for each bundle, where the log above has six. `IncompleteFixIT` still rejects the rollouts. `SqlFixRerunIT` is now four jobs, with the same builds and expectations.
+- **Result:** On four cores of a busy machine, two at a time, the jobs took 175, 176, 212 and 266 s, each with its own recording.
 - **Cost:** One more run for each actor whose paths differ.
 - **Remains:** The search across a clock boundary is repeated whenever the fix reads a column that the recording lacks, since the probe's path is then unknown. About 40% of each search is real time, in which a paused lock holder lets the store's lock timeouts pass.
