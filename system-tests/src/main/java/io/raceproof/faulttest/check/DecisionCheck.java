@@ -18,6 +18,9 @@ import java.util.stream.Collectors;
  * that another had replaced before the read started. Its finding's state must match.
  */
 final class DecisionCheck {
+  /** A run with more authorized writes must have an acknowledged one. */
+  static final int MAX_WRITES_WITHOUT_ACKNOWLEDGMENT = 50;
+
   private final HistoryIndex index;
   private final OwnerHistory owner;
   private final Consumer<Violation> violations;
@@ -63,6 +66,20 @@ final class DecisionCheck {
             write.startMicros(),
             "accepted '" + write.reason() + "' with the reader's token");
       }
+      if (!isResponseExplained(write)) {
+        addViolation(
+            Violation.Rule.DECISIONS_ARE_ACCEPTED,
+            write.outcomeId(),
+            write.startMicros(),
+            "refused '" + write.reason() + "' as " + Json.formatEnum(write.response()));
+      }
+    }
+    long authorizedCount = owner.writes().stream().filter(OwnerHistory.Write::authorized).count();
+    if (authorizedCount > MAX_WRITES_WITHOUT_ACKNOWLEDGMENT
+        && owner.writes().stream().noneMatch(OwnerHistory.Write::acknowledged)) {
+      violations.accept(
+          Violation.Rule.DECISIONS_ARE_ACCEPTED.createViolation(
+              "none of " + authorizedCount + " decisions was acknowledged"));
     }
     for (OwnerHistory.Read read : owner.reads()) {
       if (read.source() != OwnerHistory.Read.Source.MISSING_FINDING) {
@@ -76,6 +93,28 @@ final class DecisionCheck {
             "had lost its finding");
       }
     }
+  }
+
+  private boolean isResponseExplained(OwnerHistory.Write write) {
+    // Such a revision may come from the other history, and a merge changes revisions.
+    if (write.conditional()
+        && index.getHistory().findEmptyStart(write.startMicros(), write.endMicros()).isPresent()) {
+      return true;
+    }
+    return switch (write.response()) {
+      case ACKNOWLEDGED, UNACKNOWLEDGED -> true;
+      case SUPERSEDED -> write.conditional() && hasPendingPredecessor(write);
+      case INVALID -> false;
+    };
+  }
+
+  /** Whether an earlier write to the outcome could still take effect when {@code write} started. */
+  private boolean hasPendingPredecessor(OwnerHistory.Write write) {
+    return authorizedWritesByOutcome.getOrDefault(write.outcomeId(), List.of()).stream()
+        .filter(earlier -> earlier.startMicros() < write.startMicros())
+        .reduce((earlier, later) -> later)
+        .filter(previous -> getAppliedMicros(previous) > write.startMicros())
+        .isPresent();
   }
 
   private Optional<History.Fault> findEmptyStart(OwnerHistory.Read read) {

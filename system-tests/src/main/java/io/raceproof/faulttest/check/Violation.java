@@ -15,6 +15,7 @@ public record Violation(Rule rule, String message) {
     REPORTS_RERUN(false),
     REPORTS_ARE_POSTED(true),
     ONLY_REPORTS_ARE_POSTED(false),
+    DECISIONS_ARE_ACCEPTED(false),
     DECISIONS_PERSIST(false),
     COMMANDS_APPLY_ONCE(false),
     VOTERS_AGREE(false),

@@ -23,7 +23,21 @@ public record OwnerHistory(List<Write> writes, List<Read> reads, List<Post> post
       boolean conditional,
       long startMicros,
       long endMicros,
-      boolean acknowledged) {}
+      Response response) {
+    public enum Response {
+      ACKNOWLEDGED,
+      /** No response, a refused token, or an error of a node that is unavailable. */
+      UNACKNOWLEDGED,
+      /** Status 409: another write has been applied since this one's revision. */
+      SUPERSEDED,
+      /** Status 400 or 413. */
+      INVALID
+    }
+
+    public boolean acknowledged() {
+      return response == Response.ACKNOWLEDGED;
+    }
+  }
 
   /**
    * What one response said of an outcome.

@@ -4,7 +4,9 @@ import io.raceproof.faulttest.cluster.Endpoints;
 import io.raceproof.faulttest.history.ConflictKeys;
 import io.raceproof.faulttest.history.Micros;
 import io.raceproof.faulttest.history.OwnerHistory;
+import io.raceproof.faulttest.history.OwnerHistory.Write.Response;
 import io.raceproof.faulttest.history.Recorder;
+import io.raceproof.protocol.cluster.StaleCommandException;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.finding.Decision;
 import io.raceproof.protocol.finding.Finding;
@@ -105,23 +107,21 @@ public final class DecisionClient {
             ClusterObserver.REQUEST_TIMEOUT);
     long startMicros = Micros.readClock();
     RevisionClient revisions = authorized ? delayingClient : null;
-    boolean acknowledged;
+    Response response;
     try {
       if (revisions == null) {
         (authorized ? adminClient : readerClient)
             .sendRequest(Endpoints.formatApiUrl(drawHost()), request);
-        acknowledged = true;
+        response = Response.ACKNOWLEDGED;
       } else {
-        acknowledged = sendWithCopies(revisions, request);
+        response = sendWithCopies(revisions, request);
       }
     } catch (IOException | NoSuchElementException failed) {
-      acknowledged = false;
-    } catch (IllegalArgumentException refused) {
-      // Only a run with delayed commands has overtaken ones, or controllers that start empty.
-      if (delayingClient == null) {
-        throw refused;
-      }
-      acknowledged = false;
+      response = Response.UNACKNOWLEDGED;
+    } catch (StaleCommandException superseded) {
+      response = Response.SUPERSEDED;
+    } catch (IllegalArgumentException invalid) {
+      response = Response.INVALID;
     }
     recorder.addDecisionWrite(
         new OwnerHistory.Write(
@@ -132,14 +132,14 @@ public final class DecisionClient {
             revisions != null,
             startMicros,
             Micros.readClock(),
-            acknowledged));
+            response));
   }
 
   /**
    * Schedules one copy within a second and one within a minute. One write in four has only these,
-   * as if a proxy held it until its client gave up. Returns whether the write was acknowledged.
+   * as if a proxy held it until its client gave up.
    */
-  private boolean sendWithCopies(RevisionClient revisions, NodeClient.Request request)
+  private Response sendWithCopies(RevisionClient revisions, NodeClient.Request request)
       throws IOException {
     NodeClient.Request command =
         revisions.prepareCommand(drawHost(), request.method(), request.path(), request.body());
@@ -147,7 +147,11 @@ public final class DecisionClient {
       delayedCopies.add(
           new DelayedCopy(Micros.readClock() + random.nextLong(maxDelayMicros), command));
     }
-    return random.nextInt(4) > 0 && revisions.sendCommand(drawHost(), command);
+    if (random.nextInt(4) == 0) {
+      return Response.UNACKNOWLEDGED;
+    }
+    adminClient.sendRequest(Endpoints.formatApiUrl(drawHost()), command);
+    return Response.ACKNOWLEDGED;
   }
 
   private void sendDelayedCopies(long nowMicros) {

@@ -7,6 +7,7 @@ import io.raceproof.faulttest.history.ConflictKeys;
 import io.raceproof.faulttest.history.History;
 import io.raceproof.faulttest.history.Micros;
 import io.raceproof.faulttest.history.OwnerHistory;
+import io.raceproof.faulttest.history.OwnerHistory.Write.Response;
 import io.raceproof.faulttest.history.Recorder;
 import io.raceproof.protocol.batch.BatchHeader;
 import io.raceproof.protocol.batch.BatchId;
@@ -398,6 +399,43 @@ class PromiseCheckerTest {
   }
 
   @Test
+  void permitsAnInvalidDecisionOnlyWithARevisionDuringAnEmptyStart() {
+    observeAnomaly();
+    addEmptyStart(12, 30);
+    conditional = true;
+    addWrite(14, Decision.BUG, true, Response.INVALID);
+    assertThat(findBrokenRules()).isEmpty();
+    addWrite(32, Decision.BUG, true, Response.INVALID);
+    assertThat(findBrokenRules()).containsExactly(Rule.DECISIONS_ARE_ACCEPTED);
+    writes.clear();
+    conditional = false;
+    addWrite(14, Decision.BUG, true, Response.INVALID);
+    assertThat(findBrokenRules()).containsExactly(Rule.DECISIONS_ARE_ACCEPTED);
+  }
+
+  @Test
+  void permitsASupersededDecisionOnlyAfterOneThatMayStillApply() {
+    observeAnomaly();
+    conditional = true;
+    addWrite(10, Decision.ACCEPTABLE, true, false);
+    addWrite(14, Decision.BUG, true, Response.SUPERSEDED);
+    assertThat(findBrokenRules()).isEmpty();
+    addRead(12, Decision.ACCEPTABLE, "write 10", null);
+    assertThat(findBrokenRules()).containsExactly(Rule.DECISIONS_ARE_ACCEPTED);
+  }
+
+  @Test
+  void rejectsRunWithoutAnAcknowledgedDecision() {
+    observeAnomaly();
+    for (int index = 0; index <= DecisionCheck.MAX_WRITES_WITHOUT_ACKNOWLEDGMENT; index++) {
+      addWrite(10 + 2 * index, Decision.ACCEPTABLE, true, false);
+    }
+    assertThat(findBrokenRules()).containsExactly(Rule.DECISIONS_ARE_ACCEPTED);
+    addWrite(200, Decision.ACCEPTABLE, true, true);
+    assertThat(findBrokenRules()).isEmpty();
+  }
+
+  @Test
   void rejectsDecisionWithReaderToken() {
     observeAnomaly();
     addWrite(10, Decision.ACCEPTABLE, false, false);
@@ -472,6 +510,14 @@ class PromiseCheckerTest {
   }
 
   private void addWrite(int second, Decision decision, boolean authorized, boolean acknowledged) {
+    addWrite(
+        second,
+        decision,
+        authorized,
+        acknowledged ? Response.ACKNOWLEDGED : Response.UNACKNOWLEDGED);
+  }
+
+  private void addWrite(int second, Decision decision, boolean authorized, Response response) {
     writes.add(
         new OwnerHistory.Write(
             OUTCOME.getId(),
@@ -481,7 +527,7 @@ class PromiseCheckerTest {
             conditional,
             toMicros(second),
             toMicros(second + 1),
-            acknowledged));
+            response));
   }
 
   private void addRead(int second, Decision decision, String reason, @Nullable FindingState state) {
