@@ -285,6 +285,38 @@ class SqlClassifierTest {
     assertThat(model.scans().get(1).readsColumn("y")).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT x FROM a GROUP BY (%s)",
+        "SELECT x FROM a GROUP BY x HAVING x > (%s)",
+        "SELECT x FROM a FETCH FIRST (%s) ROWS ONLY",
+        "SELECT sum(x) OVER (PARTITION BY (%s)) FROM a",
+        "SELECT sum(x) FILTER (WHERE x > (%s)) FROM a",
+        "SELECT ARRAY(%s) FROM a",
+        "SELECT x FROM a, unnest(ARRAY(%s)) u",
+        "SELECT x FROM a JOIN LATERAL (%s) c ON true",
+        "SELECT x FROM a WHERE x = ANY (%s)",
+        "SELECT x FROM a WHERE x LIKE 'k' ESCAPE (%s)",
+        "SELECT x FROM a UNION %s",
+        "VALUES ((%s))",
+        "UPDATE a SET (x, z) = (%s) WHERE id = 7",
+        "UPDATE a SET x[(%s)] = 1 WHERE id = 7",
+        "UPDATE a SET x = 1 WHERE id = 7 RETURNING EXISTS (SELECT 1 UNION %s)",
+        "DELETE FROM a WHERE id = 7 LIMIT (%s)",
+        "INSERT INTO a (id) VALUES (7) ON CONFLICT (id) DO UPDATE SET x = 1 WHERE a.x < (%s)",
+        "INSERT INTO a (id) VALUES (7) ON DUPLICATE KEY UPDATE x = (%s)",
+        "WITH unused AS (%s) DELETE FROM a WHERE id = 7",
+        "MERGE INTO a USING (%s) s ON a.id = s.y WHEN NOT MATCHED THEN INSERT (id) VALUES (s.y)"
+      })
+  void subqueryIsModeledOrLeavesItsStatementUnparsed(String template) {
+    StatementModel model = createExecution(template.formatted("SELECT y FROM b"), ONE_ROW).model();
+
+    if (model.kind() != StatementModel.Kind.UNPARSED) {
+      assertThat(model.scans()).anyMatch(scan -> scan.table().equals("b") && scan.readsColumn("y"));
+    }
+  }
+
   private List<String> classify(Kind kind, String sql, SqlResult result) {
     return classifier.classifyRequest(kind, List.of(createExecution(sql, result))).stream()
         .map(access -> access.type() + " " + access.resource().key())
