@@ -30,5 +30,9 @@
       <artifactId>mongodb-driver-sync</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.raceproof</groupId>
+      <artifactId>raceproof-test-support</artifactId>
+    </dependency>
   </dependencies>
 </project>

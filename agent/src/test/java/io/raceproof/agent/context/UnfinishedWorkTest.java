@@ -87,6 +87,19 @@ class UnfinishedWorkTest implements Backend {
     assertThat(path.getStep(0)).isEqualTo(StepPath.DETACHED_STEP);
   }
 
+  @Test
+  @KnownBug("unfired-timer")
+  void conditionalTaskThatHasNotStartedIsUnfinished() {
+    Tracer.runJob(
+        "job",
+        () -> {
+          forkTask();
+          tasks.get(0).markConditional();
+        });
+
+    assertThat(hasUnfinishedWork()).isTrue();
+  }
+
   private void forkTask() {
     tasks.add(requireNonNull(Tracer.forkCurrentTask()));
   }

@@ -7,6 +7,8 @@ import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.ValueSummary;
 import io.raceproof.protocol.witness.Anomaly;
 import io.raceproof.protocol.witness.Signature;
+import io.raceproof.testsupport.KnownBug;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -82,5 +84,12 @@ class CheckedIncrementTest {
                 assertThat(witness.signature())
                     .isEqualTo(
                         Signature.of(7, AccessHistory.WRITE_SITE, AccessHistory.WRITE_SITE)));
+  }
+
+  /** Each buyer takes a second unit only if the reply of its first decrement permits that. */
+  @Test
+  @KnownBug("equal-increments")
+  void incrementIsACheckForAnEqualOneAtTheSameSite() {
+    incrementIsACheckForAnotherSiteOrAmountOnItsField(AccessHistory.WRITE_SITE, 1, -20, true);
   }
 }

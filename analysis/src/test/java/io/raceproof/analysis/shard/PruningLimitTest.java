@@ -7,6 +7,7 @@ import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.ValueSummary;
 import io.raceproof.protocol.witness.MissingEvidence;
 import io.raceproof.protocol.witness.Witness;
+import io.raceproof.testsupport.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -92,6 +93,12 @@ class PruningLimitTest {
 
     assertThat(history.runShard())
         .anyMatch(witness -> witness.first().traceId() == readerOfZero.traceId);
+  }
+
+  @Test
+  @KnownBug("code-path-limit")
+  void keyWithOver256ReadersIsComplete() {
+    scanPastTheCodePathLimitIsIncomplete(257, 0);
   }
 
   private void addConflictPerLock(int lockCount) {

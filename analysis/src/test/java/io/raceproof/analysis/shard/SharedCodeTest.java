@@ -7,6 +7,7 @@ import io.raceproof.protocol.event.ValueSummary;
 import io.raceproof.protocol.witness.SampleGroups;
 import io.raceproof.protocol.witness.Signature;
 import io.raceproof.protocol.witness.Witness;
+import io.raceproof.testsupport.KnownBug;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -110,6 +111,18 @@ class SharedCodeTest {
     addAllPairs(ValueSummary.ofNumber(5), 4, 4);
 
     assertThat(history.runShard()).isNotEmpty().allMatch(witness -> witness.sampleGroups() == null);
+  }
+
+  @Test
+  @KnownBug("sampled-caller-pairs")
+  void everyPairOfCallersWithEqualFillsHasAClass() {
+    addAllPairs(ValueSummary.ABSENT, 5, 5);
+
+    assertThat(
+            history.runShard().stream()
+                .map(witness -> List.of(witness.signature(), witness.classId()))
+                .distinct())
+        .hasSize(PAIR_COUNT);
   }
 
   private List<Long> listGroupIds(Function<SampleGroups, List<Long>> getIds) {

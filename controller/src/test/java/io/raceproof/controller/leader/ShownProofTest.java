@@ -6,9 +6,11 @@ import io.raceproof.protocol.cluster.ReplayJob;
 import io.raceproof.protocol.event.CodeFrame;
 import io.raceproof.protocol.event.Site;
 import io.raceproof.protocol.finding.Explanation;
+import io.raceproof.protocol.finding.FindingState;
 import io.raceproof.protocol.finding.Proof;
 import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.witness.Witness;
+import io.raceproof.testsupport.KnownBug;
 import java.io.IOException;
 import java.util.List;
 import java.util.OptionalInt;
@@ -43,6 +45,20 @@ class ShownProofTest {
     Witness moved = proveOccurrence(30, 112);
 
     assertThat(getShownWitness()).isEqualTo(moved);
+  }
+
+  @Test
+  @KnownBug("one-rerun-occurrence")
+  void harmlessRerunOfOneOfTwoOccurrencesDoesNotFixTheReport() throws IOException {
+    leader.reportWorker(TestLeader.WORKER, 1);
+    proveOccurrence(30, 12);
+    proveOccurrence(30, 12);
+    leader.reportWorker(TestLeader.WORKER, 2);
+    leader.advanceSeconds(2);
+
+    leader.completeJob(leader.leaseJob(), Samples.REFUTED);
+
+    assertThat(leader.getOnlyFinding().state()).isNotEqualTo(FindingState.FIXED);
   }
 
   /** Like a worker, minimizes only a proof that the job does not list as redundant. */

@@ -3,6 +3,7 @@ package io.raceproof.controller.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.raceproof.testsupport.KnownBug;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -107,6 +108,19 @@ class RecoveryGateTest {
     gate.updateFloor(restored.get(0), restored.subList(1, 3));
 
     assertThatThrownBy(() -> gate.checkCandidate(3, backupEnd)).hasMessageContaining("waiting");
+  }
+
+  /** The gate cannot tell this from a restart on an old disk, which {@link RaftNodeTest} shows. */
+  @Test
+  @KnownBug("restart-beside-absent-voter")
+  void voterWithACurrentDiskRecoversFromOneOfTwoPeers() {
+    List<Voter> voters = VOTERS.subList(0, 3);
+
+    gate.updateFloor(
+        new VoterStatus("a", false, false, 7, 0, NEWEST, voters),
+        List.of(new VoterStatus("b", true, true, 7, 0, NEWEST, voters)));
+
+    assertThat(gate.isRecovered()).isTrue();
   }
 
   private static VoterStatus createFollower(String id) {

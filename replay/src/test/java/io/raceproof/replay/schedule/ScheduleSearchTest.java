@@ -7,6 +7,7 @@ import io.raceproof.protocol.event.AccessType;
 import io.raceproof.replay.plan.Planner;
 import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.plan.TraceBuilder;
+import io.raceproof.testsupport.KnownBug;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -136,6 +137,13 @@ class ScheduleSearchTest {
         .hasSize(15)
         .doesNotHaveDuplicates()
         .startsWith(List.of(0));
+  }
+
+  @Test
+  @KnownBug("increment-orders")
+  void reachesOrdersOfUsedIncrementsThatNeedTwoPreemptions() {
+    String actor = "DRAW x, DRAW y, DRAW z, DRAW x";
+    assertComplete(ModelProgram.parse(actor, actor));
   }
 
   private static void assertComplete(ModelProgram program) {

@@ -8,6 +8,7 @@ import io.raceproof.protocol.finding.FindingState;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.server.testing.StubServer;
 import io.raceproof.server.testing.TestNode;
+import io.raceproof.testsupport.KnownBug;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -219,6 +220,18 @@ class DecisionRoutesTest {
     assertThat(getState()).isEqualTo(FindingState.CONFIRMED);
     assertThat(response.statusCode()).isEqualTo(409);
     assertThat(response.body()).contains("The decision has changed");
+  }
+
+  @Test
+  @KnownBug("command-without-revision")
+  void delayedCopyWithoutARevisionDoesNotReplaceALaterDecision() throws Exception {
+    String path = "/api/v1/decisions/" + anomaly.outcomeId();
+    putDecision(path, "acceptable");
+    putDecision(fetchCommandPath(), "bug");
+
+    putDecision(path, "acceptable");
+
+    assertThat(getState()).isEqualTo(FindingState.CONFIRMED);
   }
 
   private String fetchCommandPath() throws Exception {

@@ -88,7 +88,7 @@ record MongoEndpoint(String identity, String address, String hostName, SchemaRea
   }
 
   /** Many sets have one name, and a set of one member is often at {@code localhost}. */
-  private static String findIdentity(ServerDescription description, String address) {
+  static String findIdentity(ServerDescription description, String address) {
     if (description.getHosts().size() + description.getPassives().size() > 1) {
       Set<String> members = new TreeSet<>(description.getHosts());
       members.addAll(description.getPassives());

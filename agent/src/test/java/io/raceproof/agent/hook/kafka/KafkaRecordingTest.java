@@ -17,6 +17,7 @@ import io.raceproof.protocol.event.Protocol;
 import io.raceproof.redaction.Redactor;
 import io.raceproof.stores.kafka.model.KafkaOperation;
 import io.raceproof.stores.kafka.model.KafkaRecord;
+import io.raceproof.testsupport.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -99,6 +100,27 @@ class KafkaRecordingTest implements Backend {
     }
 
     assertThat(destinations).containsExactly("orders", "refunds");
+  }
+
+  @Test
+  @KnownBug("batch-delivery")
+  void eachRecordOfABatchHasADelivery() {
+    Object consumer = new Object();
+    ConsumerState.addConsumer(consumer, "billing", /* autoCommit= */ false);
+    ConsumerState state = ConsumerState.getState(consumer);
+    ConsumerRecord<?, ?> next = new ConsumerRecord<>("orders", 0, 6, null, "{}");
+    try (Activation ignored = Tracer.activateWorker(null)) {
+      state.beginPoll(() -> false);
+      state.addFetched(record, SERIALIZED);
+      state.addFetched(
+          next,
+          new KafkaRecord(
+              "orders", new KafkaRecord.Position(0, 6, 1), null, Bytes.ofUtf8("{}"), List.of()));
+      state.startDelivery(List.of(record, next));
+    }
+
+    assertThat(listOperationTypes())
+        .containsExactly(KafkaOperation.Type.DELIVERY, KafkaOperation.Type.DELIVERY);
   }
 
   private void deliverRecord(boolean autoCommit, Consumer<ConsumerState> handler) {

@@ -11,23 +11,27 @@ import io.raceproof.agent.context.Tracer;
 import io.raceproof.agent.site.SiteCapture;
 import io.raceproof.emitter.DeferredEvent;
 import io.raceproof.protocol.clock.HybridClock;
+import io.raceproof.protocol.event.Completion;
+import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Origin;
 import io.raceproof.redaction.Redactor;
 import io.raceproof.stores.rabbitmq.model.RabbitOperation;
+import io.raceproof.testsupport.KnownBug;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 
 class ChannelAdviceTest implements Backend {
   private final HybridClock clock = HybridClock.createSystemClock();
-  private int eventCount;
+  private final List<Event> events = new ArrayList<>();
 
   @Test
   void commitThatTheBrokerRefusesRecordsNoPublish() throws IOException {
     commitPublish(new IOException(new ShutdownSignalException(false, false, null, null)));
 
-    assertThat(eventCount).isZero();
+    assertThat(events).isEmpty();
   }
 
   @Test
@@ -35,7 +39,15 @@ class ChannelAdviceTest implements Backend {
     commitPublish(null);
     commitPublish(new IOException(new TimeoutException()));
 
-    assertThat(eventCount).isEqualTo(2);
+    assertThat(events).hasSize(2);
+  }
+
+  @Test
+  @KnownBug("unconfirmed-commit")
+  void publishOfACommitWithoutAReplyIsNotRecordedAsAnswered() throws IOException {
+    commitPublish(new IOException(new TimeoutException()));
+
+    assertThat(events.get(0).operation().completion()).isNotEqualTo(Completion.REPLIED);
   }
 
   private void commitPublish(Throwable failure) throws IOException {
@@ -68,7 +80,7 @@ class ChannelAdviceTest implements Backend {
 
   @Override
   public void emit(DeferredEvent event) {
-    eventCount++;
+    events.add(event.createEvent());
   }
 
   @Override

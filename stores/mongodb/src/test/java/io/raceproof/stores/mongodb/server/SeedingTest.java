@@ -22,9 +22,11 @@ import io.raceproof.stores.mongodb.model.JsonCodec;
 import io.raceproof.stores.mongodb.model.MongoHints;
 import io.raceproof.stores.mongodb.model.Namespace;
 import io.raceproof.stores.mongodb.model.Statement;
+import io.raceproof.testsupport.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** Each trace is one request. Trace 0 is recorded, but not replayed. */
@@ -36,7 +38,7 @@ class SeedingTest {
 
   private final List<Event> recorded = new ArrayList<>();
   private final List<Event> run = new ArrayList<>();
-  private CollectionSchema schema = NO_INDEXES;
+  private @Nullable CollectionSchema schema = NO_INDEXES;
 
   @Test
   void takesTheFirstReadAndSubtractsEarlierIncrements() {
@@ -178,6 +180,16 @@ class SeedingTest {
     assertThat(listReasons(recorded)).isEmpty();
     schema = null;
     assertThat(listReasons(recorded)).containsExactly("production's indexes of shop.c are unknown");
+  }
+
+  /** This is also how an older agent records the query of a view. */
+  @Test
+  @KnownBug("unknown-view")
+  void doesNotKnowWhatACollectionWithoutASchemaReturns() {
+    schema = null;
+    addEvent(recorded, 1, FIND, "{'documents':[{'_id':1,'total':5}]}");
+
+    assertThat(listReasons(recorded)).isNotEmpty();
   }
 
   private static String formatUpdate(String filter, String change) {
