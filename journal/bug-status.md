@@ -10,7 +10,7 @@ The table has the bugs that were known at `16e159c7`, and all that were found in
 | No possible fix | A journal entry shows that | 3 |
 | Scope | A [limit](../docs/limits.md) that breaks no promise | 11 |
 
-95 open rows have no failing test, case or command. Some rows are duplicates, and the README's [known issues](../README.md#known-issues) merge them.
+76 open rows have no failing test, case or command. 24 of those are W rows: gaps in the checks, and single failures that did not recur. Some rows are duplicates, and the README's [known issues](../README.md#known-issues) merge them.
 
 | Ids | Origin |
 |---|---|
@@ -35,7 +35,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | L2 | A second disk is lost before the first one's batches are copied again | Scope | None | The promise covers one collector or one zone |
 | L3 | Both copies of a batch are unreachable for over an hour, so its races get no verdict | Open | `StoredDataTest` (`long-absence`) |  |
 | L4 | A restore of all controllers, or `nodes recover --accept-data-loss`, loses later decisions and findings | Scope | None | The operator chooses that loss |
-| L5 | A fast-growing log is scrubbed only in part, and Raft files only through the page cache | Open | None | |
+| L5 | A fast-growing log is scrubbed only in part, and Raft files only through the page cache | Open | None | The simulation could not show it: its collectors took only 5 MB/s |
 | L6 | A killed emitter's unacknowledged events are lost | Scope | `bin/fault-test --faults kill_emitter` checks that the loss is declared | Only acknowledged events are promised |
 | L7 | On saturated CPUs, restarts make the fleet sample or drop events | Scope | None | The gaps are declared, as promised for overload |
 | F1 | Correct code is reported if a caller above the slice stores the loser's status | Fixed | `SlicedCheckoutIT.safeguardOutsideTheSlicePreventsAReport`, `sliced/deep-stored-status` | [stubs-decide-a-proof](bugs/stubs-decide-a-proof.md) |
@@ -51,22 +51,22 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | F11 | Under `reporting: likely`, or after the decision `bug`, a `predicted` race is reported despite a safeguard outside the sandbox | Open | `corpus/verify --set 7` and `--set 8`, with `reporting: likely` | |
 | F12 | Windows do not wait for an emitter that never connected or was wrongly retired | Open | `EmitterLifecycleTest` (`P5`) | |
 | F13 | With two collectors stopped, replays lack their readers, so a repaired race is reported | Fixed | `WitnessLookupTest`, `ReplacedCollectorTest` | [absent-readers](bugs/absent-readers.md) |
-| F14 | A refund through an instrumented callee is sought in only 512 batches | Open | None | [refund-in-a-gap](bugs/refund-in-a-gap.md). Fixed for an instrumented callee (`OffsettingCallTest`, `WitnessLookupTest`). A `3e4ec1ee` agent's calls remain |
-| F15 | An unrecorded value that switches a safeguard on is only sampled | Open | None | [W12](bugs/W12.md) |
+| F14 | A refund through an instrumented callee is sought in only 512 batches | Open | None | [refund-in-a-gap](bugs/refund-in-a-gap.md). Fixed for an instrumented callee (`OffsettingCallTest`, `WitnessLookupTest`). A `3e4ec1ee` agent's calls remain. The simulation has no such agent |
+| F15 | An unrecorded value that switches a safeguard on is only sampled | Open | As F11 | [W12](bugs/W12.md). By default it is only an anomaly ([unrecorded-input](bugs/unrecorded-input.md), `alarms/unrecorded-input`) |
 | F16 | Midnight between two runs on a database's clock looks like a difference | Open | `NoiseMaskTest` (`midnight`) | |
 | F17 | A replay can reverse two writes that an outside relay ordered | Open | None | Did not recur on one machine |
 | F18 | A value that a process caches at its start is not masked as noise | Open | None | Did not recur in one run |
 | F19 | A leader that resumes after a pause posts a report again under another delivery id | Fixed | `AnnouncementsTest` | [one-flag-for-all-receivers](bugs/one-flag-for-all-receivers.md) |
-| C1 | A race or a wrong fix is cleared if its threshold is in SQL, a script or a library | Open | None | [milestone-in-a-statement](bugs/milestone-in-a-statement.md). Fixed for a number in a statement or script (`ThresholdSearchIT`) |
+| C1 | A race or a wrong fix is cleared if its threshold is in SQL, a script or a library | Open | `open/argument-milestone` | [milestone-in-a-statement](bugs/milestone-in-a-statement.md). Fixed for a number in a statement or script (`ThresholdSearchIT`) |
 | C2 | A slice clears a race with a deciding counter as a stub | Open | `SliceSearchTest` (`stubbed-counter`) | Fixed if production showed an anomaly on a coupled key, or the counter's callee answered the requests differently (`SliceSearchTest`, `InertKeysTest`, [slice-clears-what-it-omits](bugs/slice-clears-what-it-omits.md)) |
 | C3 | Clock uncertainty lets a harmless occurrence refute a race | Open | `OutsideOrderTest` (`uncertain-reply`) | [uncertain-overlap](bugs/uncertain-overlap.md). Fixed for a request's start (`OutsideOrderTest`). A stub's reply remains |
-| C4 | Behind a backlog, a race that only a new caller makes harmful is `shed` | Open | None | Its signature is now `incomplete` instead of `refuted` (`UntestedClassTest`, [refuted-with-untested-classes](bugs/refuted-with-untested-classes.md)). The race is still not replayed |
-| C5 | A race is `refuted` if it needs a schedule that the search omits | Open | None | [further-actors](bugs/further-actors.md) |
-| C6 | A wrong fix is `fixed` if library code tests the Redis value that turns it off | Open | None; `entityhash` of `cases/verdicts` shows it, but passes | [kill-switch](bugs/kill-switch.md). Fixed for a lookup in a list (`DecidingValuesTest`) |
+| C4 | Behind a backlog, a race that only a new caller makes harmful is `shed` | Open | `bin/scale`, as M3 | Its signature is now `incomplete` instead of `refuted` (`UntestedClassTest`, [refuted-with-untested-classes](bugs/refuted-with-untested-classes.md)). The race is still not replayed |
+| C5 | A race is `refuted` if it needs a schedule that the search omits | Open | `ScheduleSearchTest` (`increment-orders`) | [further-actors](bugs/further-actors.md). The bound on schedules of three actors has no test |
+| C6 | A wrong fix is `fixed` if library code tests the Redis value that turns it off | Open | `open/hash-setting` | [kill-switch](bugs/kill-switch.md). Fixed for a lookup in a list (`DecidingValuesTest`) |
 | C7 | A wrong fix is `fixed` if its lock's name is a digest of a per-instance setting | Fixed | `IncompleteFixIT` | [keys-of-an-instance](bugs/keys-of-an-instance.md) |
 | C8 | Reversed `POST` calls to a third party are `refuted` if they carry a computed value | Fixed | `ReversedReplacementTest` | [reversed-calls](bugs/reversed-calls.md) |
 | C9 | A race with a webhook is `refuted` if no id shows the webhook's cause | Open | `OutsideCausesTest` (`webhook-on-existing-record`) | [expected-order](bugs/expected-order.md). Fixed for an allocated id, and for a record that does not exist yet (`IssueOrderIT`) |
-| C10 | A race whose read and write are separate requests behind a hop that drops the context is `refuted` | Open | None | |
+| C10 | A race whose read and write are separate requests behind a hop that drops the context is `refuted` | Open | `open/translating-hop` |  |
 | C11 | A candidate is judged without a silent second consumer, or a branch that has left the log | Open | `WaitingAssemblyTest` (`second-group`) | |
 | C12 | A decision also covers keys and fields that differ in a word of the request | Open | `ProofsTest` (`word-as-only-id`) | [word-id-in-a-decision](bugs/word-id-in-a-decision.md). Fixed for keys with another id (`ProofsTest`) |
 | C13 | A long workflow, or one whose requests share only a login, is not joined | Open | `WorkflowsTest` (`long-workflow`) | [W16](bugs/W16.md) |
@@ -75,30 +75,30 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | M1 | An access that a slow request holds back misses its partner in a small heap | Open | `ArrivalOrderTest` (`small-heap`) |  |
 | M2 | One occurrence by a second caller may never be sampled | Open | None | [misses-7](bugs/misses-7.md) |
 | M3 | At full size, harmless conflicts fill the sandboxes, and classes expire without a replay | Open | `bin/scale` | [Reduced](harmless-backlog.md) |
-| M4 | A race that changes no value waits for a resample if only one pair of callers does harm | Open | None; `SharedCodeTest` asserts that sampling |  |
+| M4 | A race that changes no value waits for a resample if only one pair of callers does harm | Open | `SharedCodeTest` (`sampled-caller-pairs`) |  |
 | M5 | Frequent races on over 16 suppressed keys hide a race on another key | Open | `RareKeyTest` (`suppressed-keys`) | |
 | M6 | A race across a Redis failover or slot migration is missed | Open | `ServerIdentityTest` (`redis-failover`) |  |
-| M7 | MongoDB races are missed across two routers, or across a change of members | Open | None | |
+| M7 | MongoDB races are missed across two routers, or across a change of members | Open | `MongoEndpointTest` (`changed-members`) | Two routers have no test |
 | M8 | Accesses over 60 s apart do not conflict, and one over 105 s late gets no verdict | Scope | None | The promises hold within the horizon |
 | M9 | A query with only a range does not conflict with another request's update of a row that it did not return | Open | `SqlClassifierTest` (`range-query`) | [W1](bugs/W1.md). It does conflict with an insert, which this row had denied |
-| M10 | Two equal increments at one site have no finding, although the code decides between them | Open | None; `CheckedIncrementTest` asserts that pruning |  |
+| M10 | Two equal increments at one site have no finding, although the code decides between them | Open | `CheckedIncrementTest` (`equal-increments`) |  |
 | M11 | Appends to two lists in opposite orders are undecided or have no finding | Open | `open/no-finding` | |
-| M12 | Reversed webhooks, and reversed calls without a shared key, have no finding | Open | None | |
+| M12 | Reversed webhooks, and reversed calls without a shared key, have no finding | Open | `open/reversed-calls` | Reversed webhooks have no case |
 | M13 | A race has no finding if only one request redacts a part of its key | Open | `RedactorTest` (`partly-redacted-key`) |  |
 | M14 | A race has no finding if its key comes from a gRPC `Any` without a descriptor | Open | `open/unloaded-any` | |
 | M15 | Races between a 0.1.0 agent and a newer one are missed | Open | `open/first-release` | |
 | M16 | Races between two agent releases are missed with MySQL's driver on a MariaDB without a binary log | Open | `open/mixed-mariadb` | |
-| M17 | Work on a batch of messages is attributed to the wrong message, and a rare caller to another site | Open | None | |
+| M17 | Work on a batch of messages is attributed to the wrong message, and a rare caller to another site | Open | `KafkaRecordingTest` (`batch-delivery`) | The rare caller has no test |
 | M18 | A reactive worker runs values from a list or map for the wrong request | Open | None | |
 | M19 | Races between the stages of one `Flux` are missed | Open | None | |
 | M20 | A service counts as watched although a process without the agent writes its data | Open | None | |
-| M21 | RabbitMQ's `ByteBuffer` publish, a dead letter's origin and some Redis scripts' keys are neither recorded nor counted | Open | None | |
+| M21 | RabbitMQ's `ByteBuffer` publish, a dead letter's origin and some Redis scripts' keys are neither recorded nor counted | Open | `ScriptCacheTest` (`unsent-script`) | RabbitMQ's two forms have no test |
 | M22 | Races in libraries without a hook are missed, and an XA rollback may be recorded as a commit | Open | None | The libraries are a limit of scope. The XA outcome is open |
 | M23 | Causes in one method share a report, so one is not named | Open | `shared-lookup` of the fleet | |
 | M24 | At ten times the capacity only frequent races are reported, and beyond about 14 times none | Scope | `bin/fault-test --scenario overload` passes at ten times | The sampling is declared, as promised for overload |
 | H1 | Behind a paused pooler, a new JDBC connection waits for the agent's queries | Fixed | `SafetyIT`, `CatalogLoginTest` | [login-probe-failover](bugs/login-probe-failover.md) |
-| H2 | After a password rotation, each process makes one failed login | Open | None | |
-| H3 | In-memory `flatMap` and `zip` take 4 to 7 times their bare CPU time | Open | None | |
+| H2 | After a password rotation, each process makes one failed login | Open | `open/rotation-failed-login` |  |
+| H3 | In-memory `flatMap` and `zip` take 4 to 7 times their bare CPU time | Open | `bin/bench operators` |  |
 | H4 | Redaction of messages, and the agent's backlog, run on the service's threads | Open | None | [clients-3](bugs/clients-3.md) |
 | H5 | The agent misses both CPU targets | Open | The overhead benchmark of `docs/agent.md` | |
 | H6 | A bounded queue with millions of elements, or a chain of 10,000 stages, costs many times its bare CPU time | Open | None | |
@@ -108,7 +108,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | S1 | A secret without a known shape is recorded where no name shows | Open | `KeyNamesTest` (`unnamed-secret`) | Only the late proto2 extension is fixed ([grpc-values-without-names](bugs/grpc-values-without-names.md)) |
 | S2 | A short secret that only the response names stays in earlier commands | Open | `EventScrubberTest` (`short-secret`) | Fixed for 4 or 5 digits (`UnnamedTokenIT`, [late-secrets-in-encodings](bugs/late-secrets-in-encodings.md)). Remains for 3 digits and under 6 letters |
 | S3 | Reports, bundles and examples keep words that were not minimized | Open | None | |
-| S4 | With credentials, a TLS setting that the service applies after its first socket is ignored | Open | None | [host-16](bugs/host-16.md) |
+| S4 | With credentials, a TLS setting that the service applies after its first socket is ignored | Open | `open/late-tls-settings` | [host-16](bugs/host-16.md) |
 | S5 | A secret that is built into an image is recognized only by its name or shape | Open | None | |
 | S6 | Without `--credentials`, a node trusts every local user | Scope | None | Authentication is promised only with credentials |
 | S7 | On Kubernetes, sandbox workers need a `privileged` namespace | Scope | None | A stated requirement. That no kubelet has run them is W16 |
@@ -117,11 +117,11 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | X3 | One collector's slow analysis withholds the credits of all | Fixed | `AnalysisCostTest`, `AnalysisLagTest` | [slow-analysis-withheld-credits](bugs/slow-analysis-withheld-credits.md) |
 | X4 | After a zone's loss, the replay of the log takes minutes | Fixed | `BackfillTest` | [map-change-replayed-the-whole-log](bugs/map-change-replayed-the-whole-log.md) |
 | X5 | Deferred classes have no bound while windows are incomplete | Fixed | `WitnessBudgetTest`, `RetentionTest`, `BacklogTest` | [unbounded-log-pins](bugs/unbounded-log-pins.md) |
-| X6 | Each collector analyzes on one thread | Open | None | |
+| X6 | Each collector analyzes on one thread | Open | `AnalysisCostTest` (`one-slow-analysis`), as fixes-12 |  |
 | X7 | A vanished host with unknown key patterns blocks all reports | Open | `EmitterLifecycleTest` (`P4`) | |
 | X8 | A lost zone stops detection until its emitters are retired | Open | `ZoneTest` (`unretired-zone`) |  |
 | X9 | On saturated CPUs, nodes take over two minutes to be ready, and `status` stalls | Open | `open/saturated-cpus` | |
-| X10 | With one of three controllers down and a second restarted, there is no leader | Open | None | |
+| X10 | With one of three controllers down and a second restarted, there is no leader | Open | `RecoveryGateTest` (`restart-beside-absent-voter`) | Without that wait, a restart on an old disk loses entries (`RaftNodeTest.overrideElectsTheStaleMajorityAndLosesHalfOfTheEntries`) |
 | X11 | Analysis waits for a failed link if no third collector reaches both ends | Open | `ScenarioTest` (`unrelayed-link`) | The test has two collectors. Four in a chain completed their races within 40 s in the simulation |
 | X12 | A rolling upgrade from 0.1.0 stalls | Open | `open/first-release` | |
 | X13 | At 5 million events/s, `status` timed out after the leader's loss, and a healthy collector was ejected | Open | None | Its likely causes are removed ([status-silent-on-stalled-windows](bugs/status-silent-on-stalled-windows.md)). Not rerun at that rate |
@@ -132,7 +132,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | T2 | A burst of over 100 bugs takes over five minutes | Open | `open/burst` | [Reduced](bugs/cold-sandboxes-in-a-burst.md) |
 | T3 | On saturated CPUs with faults, reports take over ten minutes | Open | `open/saturated-cpus` | |
 | T4 | Deep reports miss the target of 30 s | Open | `bin/fleet verify --depth 30` | 27 to 67 s with the validation. [deep-proof-speed](deep-proof-speed.md) |
-| T5 | A new bug waits while all slots replay other anomalies | Open | None | [Reduced](bugs/deep-replays-ran-twice.md) |
+| T5 | A new bug waits while all slots replay other anomalies | Open | `open/burst`, as T2 | [Reduced](bugs/deep-replays-ran-twice.md) |
 | T6 | Two stopped collectors delay reports by two minutes | Open | `ReplacedCollectorTest`, `operator/drained-collectors` | [replaced-collector](bugs/replaced-collector-blocked-replays.md). Fixed unless they fail together, which has no case |
 | T7 | A race between a hot key's busiest sites waits for their harmless classes | Open | `HotKeyBacklogTest` (`key-backlog`) | |
 | T8 | Every map change reads the whole retained log | Fixed | `BackfillTest` | [map-change-replayed-the-whole-log](bugs/map-change-replayed-the-whole-log.md). Receipts are still read from the whole log |
@@ -145,8 +145,8 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | U1 | About half of all real races are only anomalies | Open | `open/undecided/`, `open/stale-answers` | |
 | U2 | Four of the fleet's oversells end as anomalies | Open | `bin/fleet verify --rows 85` | |
 | U3 | A race is only an anomaly if a caller above it fails in the sandbox | Open | `open/slices/missing-gateway` | [caller-that-cannot-run](bugs/caller-that-cannot-run.md). Also a lost write |
-| U4 | An oversell by a consumer, or with `Retry-After` on a permanent refusal, is only an anomaly | Open | None; `ProofsTest` asserts that verdict for `Retry-After` |  |
-| U5 | A duplicate row without an amount, and three further flows, are only anomalies | Open | None | |
+| U4 | An oversell by a consumer, or with `Retry-After` on a permanent refusal, is only an anomaly | Open | `open/oversell-report` | `Retry-After` has no failing test, and `ProofsTest` asserts its anomaly |
+| U5 | A duplicate row without an amount, and three further flows, are only anomalies | Open | `open/webhook-report` | That is one of the flows |
 | U6 | About one correct flow in five gets an anomaly | Open | `corpus/verify --set 6` | |
 | U7 | A race stays an anomaly while its blind writes are always in flight together | Open | None; `WitnessGateTest` asserts that verdict |  |
 | U8 | A real loss is `low` if no recorded reader acts on it | Scope | None | That is the definition of `low`, and the race is reported |
@@ -167,7 +167,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | U23 | While an emitter is late, a checkout that appends to a capped log is `inconclusive` | Open | None | |
 | U24 | A race is `inconclusive` if an unwatched hop connects its check and its write | Open | None | |
 | U25 | A race is undecided after a Reactor `timeout`, or with a read shared through `cache` | Open | None | |
-| U26 | A lock that fails only in production, or a JSON path with an index, is `inconclusive` | Open | None | |
+| U26 | A lock that fails only in production, or a JSON path with an index, is `inconclusive` | Open | `JsonFieldsTest` (`json-array-index`) | The lock has no test |
 | U27 | A replay is `inconclusive` if a queue's name differs between instances | Open | None | |
 | U28 | Some races of three requests are `inconclusive`, and only four consumer groups are replayed | Open | None | |
 | U29 | No verdict with a spinning thread, a pinned certificate, a gRPC stream, a schema registry, Redis sidecars or 240 s of runs | Open | None | |
@@ -177,12 +177,12 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | U33 | A race is `incomplete` if a request takes two minutes, or its process withholds 2 MiB | Open | None | |
 | U34 | A race is `incomplete` if a callee's event stream stays open | Open | `open/callee-stream` | |
 | U35 | Past 50,000 live subscriptions or coroutines, operations leave gaps | Open | None | |
-| U36 | A hot key's findings are `incomplete` past its limits on code paths, writers and classes | Open | None | |
+| U36 | A hot key's findings are `incomplete` past its limits on code paths, writers and classes | Open | `PruningLimitTest` (`code-path-limit`) |  |
 | N1 | Occurrence counts are lost when the leader fails | Open | `OccurrenceDeduplicatorTest` (`unsaved-counts`) |  |
 | N2 | Occurrence counts are too high after a total power loss or a restart | Open | `LateAndReplayedConflictTest` (`surplus-occurrences`) | [occurrence-counts](occurrence-counts.md) |
 | N3 | A class that expires across a leader change is not counted as `shed` | Open | `BacklogTest` (`unsaved-counts`) |  |
 | N4 | After a restore, `status` counts later events as `pending` | Open | `StoredDataTest` (`restored-counts`) | |
-| N5 | Several SQL writes in one string lack update counts, and an unknown RabbitMQ commit counts as sent | Open | None; `ChannelAdviceTest` asserts it for RabbitMQ |  |
+| N5 | Several SQL writes in one string lack update counts, and an unknown RabbitMQ commit counts as sent | Open | `ChannelAdviceTest` (`unconfirmed-commit`) | The SQL form has no test |
 | W1 | The fault test's deep workload was lightened after a failure | Open | `bin/fault-test --depth 15 --dense` | The workload is back, and has not run. Its bundles should still differ from the events sent, because minimization replaces its words |
 | W2 | Several tests and harnesses were cut without a review | Open | None | Reviewed in [test-review](test-review.md#changes-that-had-no-review-at-16e159c7). No test applies a printed declaration any more |
 | W3 | The oracle's rule for stored statuses had no review, and the checker lacks it | Open | None | Reviewed in [test-review](test-review.md#changes-that-had-no-review-at-16e159c7). The checker still lacks the rule |
@@ -219,7 +219,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | W34 | On the shallow fleet, fewer bugs were reported than by the release before | Open | `bin/fleet verify` | |
 | W35 | Limits were added to the manual after failing runs | Open | None | Of those, F1 and F3 are fixed |
 | W36 | Two promises were narrowed: for machines that are only cut off, and to named harms | Open | None | |
-| W37 | The guarantees' results and two journal entries are out of date | Open | None | |
+| W37 | The guarantees' results and two journal entries are out of date | Open | None | The two entries are corrected |
 | peak-1 | At full size, the first candidates stall the leader and all detection | Fixed | `LeaderLoadTest`, `SlowLeaderTest`, `HeartbeatTimeoutTest` | [leader-collapse](bugs/leader-collapse.md) |
 | peak-2 | `status` is silent or wrong while no window is decided | Fixed | `LeaderLoadTest` | [status-silent-on-stalled-windows](bugs/status-silent-on-stalled-windows.md) |
 | peak-3 | Collectors are admitted several times at a start | Fixed | `LeaderLoadTest` | [collector-added-repeatedly](bugs/collector-added-repeatedly.md). The cause was read from the code |
@@ -265,15 +265,15 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | connectors-3 | A race that a `Flux.interval` job repairs is reported | Fixed | `BackgroundSubscriptionTest`, `finds/connectors/interval-repair` | [unrecorded-repair-jobs](bugs/unrecorded-repair-jobs.md) |
 | connectors-4 | A race that a `$merge` job repairs is reported | Fixed | `WriteTargetsTest`, `MongoClientIT`, `finds/connectors/merge-repair` | [unrecorded-repair-jobs](bugs/unrecorded-repair-jobs.md) |
 | connectors-5 | Later batches of a MongoDB cursor hold secrets in clear | Fixed | `MongoRedactionTest`, `finds/connectors/cursor-secrets` | [cursor-batches-without-names](bugs/cursor-batches-without-names.md) |
-| connectors-6 | A lost update through a MongoDB view is `refuted` | Open | None; `finds/connectors/view-refuted` passes | It is now `inconclusive`, and still no report ([mongodb-missing-reads](bugs/mongodb-missing-reads.md)) |
+| connectors-6 | A lost update through a MongoDB view is `refuted` | Open | `open/connectors/indirect-reads` | It is now `inconclusive`, and still no report ([mongodb-missing-reads](bugs/mongodb-missing-reads.md)) |
 | connectors-7 | The agent copies a gateway's whole upload to the heap | Fixed | `SafetyIT`, `finds/connectors/upload-heap` | [netty-buffer-copies](bugs/netty-buffer-copies.md) |
 | connectors-8 | The agent leaks a Netty buffer for each MongoDB command | Fixed | `CommandBuffersTest`, `finds/connectors/netty-buffer-leak` | [netty-buffer-copies](bugs/netty-buffer-copies.md) |
 | connectors-9 | A refresh token's UUID `_id` is recorded in clear | Fixed | `MongoRedactionTest`, `finds/connectors/uuid-token` | [mongodb-forms-of-secrets](bugs/mongodb-forms-of-secrets.md) |
 | connectors-10 | A duplicate insert behind a deep path has no finding | Fixed | `MongoClassifierTest`, `finds/connectors/deep-path` | [mongodb-missing-reads](bugs/mongodb-missing-reads.md) |
-| connectors-11 | A reactive Redis consumer's races are unseen | Open | None; `finds/connectors/reactive-consumer` passes | Its service is now "not watched", with an alert, but has no finding ([unseen-async-workers](bugs/unseen-async-workers.md)) |
+| connectors-11 | A reactive Redis consumer's races are unseen | Open | `open/connectors/reactive-consumer` | Its service is now "not watched", with an alert, but has no finding ([unseen-async-workers](bugs/unseen-async-workers.md)) |
 | connectors-12 | An oversold stock inside a MongoDB array is only an anomaly | Open | `open/connectors/array-oversell` | |
-| connectors-13 | An oversell whose check is an aggregation has no finding | Open | None; `finds/connectors/aggregated-check` passes | It is now `inconclusive`, and still no report ([mongodb-missing-reads](bugs/mongodb-missing-reads.md)) |
-| connectors-14 | A coroutine worker behind `select` or a dropping channel is unseen | Open | None; `finds/connectors/channel-worker` passes | As connectors-11 |
+| connectors-13 | An oversell whose check is an aggregation has no finding | Open | `open/connectors/indirect-reads` | It is now `inconclusive`, and still no report ([mongodb-missing-reads](bugs/mongodb-missing-reads.md)) |
+| connectors-14 | A coroutine worker behind `select` or a dropping channel is unseen | Open | `open/connectors/channel-worker` | As connectors-11 |
 | history-1 | A refunded duplicate becomes a report once the refund has left the logs | Fixed | `WitnessLookupTest`, `RecheckTest`, `finds/history/refund-then-catalog-change`, `finds/history/withdrawn-then-retry`, `finds/history/refund-with-long-staleness`, `finds/history/refund-during-worker-outage` | [expired-refund](bugs/expired-refund.md) |
 | history-2 | An earlier decision overwrites an acknowledged one | Fixed | `DecisionRoutesTest`, `RevisionTableTest`, `finds/history/decision-reverted-by-pause`, `finds/history/decision-reverted-by-partition` | [repeated-command](bugs/repeated-command.md) |
 | history-3 | A refund in a delayed batch leaves the report standing | Fixed | `WitnessLookupTest`, `RecheckTest`, `finds/history/refund-while-cut-off` | [expired-refund](bugs/expired-refund.md) |
@@ -347,7 +347,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | incidents-3 | A logout by two concurrent token refreshes is `refuted` | Open | `ShownHarmTest` (`error-in-body`) | [spurious-rejection](bugs/spurious-rejection.md). Fixed for every status but 2xx (`ShownHarmTest`, `finds/incidents/r48`) |
 | incidents-4 | A poller with a cursor skips an outbox row, and is `refuted` | Fixed | `IssueOrderIT` | [expected-order](bugs/expected-order.md) |
 | incidents-5 | A payment webhook that overtakes its order's commit is `refuted`, as in C9 | Fixed | `IssueOrderIT` | [expected-order](bugs/expected-order.md) |
-| incidents-6 | An overdraft by two Kafka consumers is only an anomaly, as in U4 | Open | None; the flow `r52` of `cases/finds/incidents` shows it, but that harness accepts an anomaly | |
+| incidents-6 | An overdraft by two Kafka consumers is only an anomaly, as in U4 | Open | `open/oversell-report`, as U4 | Its own flow is `r52` of `cases/finds/incidents`, whose harness accepts an anomaly |
 | newcomer-1 | Behind a gateway, one decision silences other endpoints' reports | Fixed | `ProofEndpointsTest`, `finds/newcomer/gateway-decision` | [gateway-outcome](bugs/gateway-outcome.md) |
 | newcomer-2 | An invariant is checked against an invented counter value | Fixed | `UnknownInputTest`, `finds/newcomer/counter-invariant` | [placeholder-counter](bugs/placeholder-counter.md) |
 | newcomer-3 | A finding states invented counter values as facts | Fixed | `UnknownInputTest`, `AliasContract`, `finds/newcomer/counter-values` | [placeholder-counter](bugs/placeholder-counter.md) |
@@ -377,8 +377,8 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | core-8 | A race has no finding if its requests write a random id and respond after 60 s | Fixed | `EmitterSessionTest`, `finds/history/slow-request-with-random-id` | [held-command-dropped](bugs/held-command-dropped.md). A random id in the key still leaves a gap |
 | core-9 | An instance that dies while it catches up pins every log, and its events stay `buffered` | Fixed | `MembershipTest`, `finds/history/kill-during-catch-up` | [death-during-catch-up](bugs/death-during-catch-up.md) |
 | core-10 | On slow links, one collector's restart stops ingestion | Fixed | `SecondCopyTest`, `finds/history/restart-on-slow-links` | [copies-fill-slow-links](bugs/copies-fill-slow-links.md) |
-| messaging-1 | A correct Spring Kafka listener that is retried from memory is reported | Open | None; `finds/messaging/spring-batch-retry`, `finds/messaging/spring-retained-retry` pass | No longer a report by default (`WitnessGateTest`, `KafkaRecordingTest`, [ignored-redelivery](bugs/ignored-redelivery.md)). It still gets an anomaly, a likely one for a batch listener |
-| messaging-2 | A correct consumer that reconnects without a commit is reported | Open | None; `finds/messaging/reopened-consumer`, `finds/messaging/rewind-to-commit` pass | No longer a report (`WitnessGateTest`, `KafkaRecordingTest`, [ignored-redelivery](bugs/ignored-redelivery.md)). It still gets an unwitnessed anomaly |
+| messaging-1 | A correct Spring Kafka listener that is retried from memory is reported | Open | `open/messaging/retried-consumers` | No longer a report by default (`WitnessGateTest`, `KafkaRecordingTest`, [ignored-redelivery](bugs/ignored-redelivery.md)). It still gets an anomaly, a likely one for a batch listener |
+| messaging-2 | A correct consumer that reconnects without a commit is reported | Open | `open/messaging/retried-consumers` | No longer a report (`WitnessGateTest`, `KafkaRecordingTest`, [ignored-redelivery](bugs/ignored-redelivery.md)). It still gets an unwitnessed anomaly |
 | messaging-3 | A Kafka consumer's lag gives a false report, or hides a double charge | Fixed | `WaitingAssemblyTest`, `KafkaRecordingTest`, `finds/messaging/lagging-repair`, `finds/messaging/lagging-charge` | [lagging-consumer](bugs/lagging-consumer.md) |
 | messaging-4 | An unchanged build is `fixed` if one key's records reach different partitions | Fixed | `KafkaDriverTest`, `finds/messaging/partitioner-rerun` | [rerun-on-another-build](bugs/rerun-on-another-build.md) |
 | messaging-5 | Consumer groups whose ids differ only in a number are one group in a replay | Open | `open/messaging/numbered-groups`, `open/messaging/instance-groups` | [numbered-consumer-groups](bugs/numbered-consumer-groups.md) |
@@ -423,7 +423,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | fixes-6 | The agent's login can take a server's last connection slot for milliseconds, and a service's first logins can wait 3 s for it | Open | None | [agent-own-io](agent-own-io.md) |
 | fixes-7 | The agent's headers can exceed a limit that it cannot see | Open | None | [request-header-limit](bugs/request-header-limit.md), [record-size-limit](bugs/record-size-limit.md) |
 | fixes-8 | A MariaDB or MySQL failover behind a proxy that keeps its connections hides races for a minute | Open | None | [uncertain-store-identity](bugs/uncertain-store-identity.md) |
-| fixes-9 | A MongoDB view that an older agent recorded, or whose schema was not yet read, can clear a race | Open | None | [mongodb-missing-reads](bugs/mongodb-missing-reads.md) |
+| fixes-9 | A MongoDB view that an older agent recorded, or whose schema was not yet read, can clear a race | Open | `SeedingTest` (`unknown-view`) | [mongodb-missing-reads](bugs/mongodb-missing-reads.md) |
 | fixes-10 | Two cases of the differential suite fail when it runs as one group: an `OutOfMemoryError` beside a stalled collector, also with the released agent, and 32.2 MiB of added heap | Open | `sql-large-parameter` and `completion-service` of `SafetyIT`, below 16 cores | One run, and the cause is unknown |
 | fixes-11 | Past 32 callers on a key pattern, a harm between two particular busy sites may be missed | Open | None | [hot-row](hot-row.md) |
 | fixes-12 | On saturated cores, a row with 400 callers at 5,000 accesses/s makes the fleet sample for a minute, as does one collector whose analysis lacks capacity | Open | `AnalysisCostTest` (`one-slow-analysis`), `cases/limits/run.py hot-row --set caller_count=400 --set delay_millis=30` | [hot-row](hot-row.md) |
@@ -431,23 +431,23 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | fixes-14 | A loaded leader on a shared CPU keeps its role, and with a quarter of a core `status` takes over 10 s | Open | None | [leader-state-and-snapshots](bugs/leader-state-and-snapshots.md). It hands over to a follower with twice its CPU (`TransferPolicyTest`). `status` is still slow if no follower has more |
 | fixes-15 | The replay queue follows only the leader's free disk space, and kept candidates and proofs follow none | Open | `UntestedClassTest` (`kept-candidates-fill-disk`) | [candidates-fill-the-disk](bugs/candidates-fill-the-disk.md) |
 | fixes-16 | Two cluster histories that both began on a release up to `16e159c7` cannot be told apart | Open | None | [cluster-history](cluster-history.md) |
-| fixes-17 | A command without a `revision` can apply late if a proxy holds it | Open | None | [repeated-command](bugs/repeated-command.md) |
+| fixes-17 | A command without a `revision` can apply late if a proxy holds it | Open | `DecisionRoutesTest` (`command-without-revision`) | [repeated-command](bugs/repeated-command.md). A fix must refuse such commands, which released clients send |
 | fixes-18 | A refund inside a declared gap is not seen, so the report stays | Open | `RecheckTest` (`gap-before-outage`) | [refund-in-a-gap](bugs/refund-in-a-gap.md). Fixed (`RecheckTest`), except for a service's first call to the host in a gap of unknown events, and a gap just before an outage of all controllers |
 | fixes-19 | Of one class's duplicates within a minute, only the last is replayed | Open | `RecheckTest` (`sampled-duplicates`) | [backoff-after-refunds](bugs/backoff-after-refunds.md) |
 | fixes-20 | A reader that cannot run in the sandbox is assumed to repair nothing | Fixed | `UnknownInputTest.provesNoLostWriteIfAReaderThatMayRepairItCannotRun` | [failed-experiment-means-no](bugs/failed-experiment-means-no.md) |
 | fixes-21 | An unprobed Redis key counts as persistent if only another service sets its expiry | Open | `TtlEstimatorTest` (`foreign-expiry`) | [failed-experiment-means-no](bugs/failed-experiment-means-no.md) |
 | fixes-22 | A job whose work list comes from a stub is trusted to repair again | Fixed | `ShownHarmTest` | [repair-that-never-happens](bugs/repair-that-never-happens.md) |
-| fixes-23 | An invariant on a counter that no request reads is `inconclusive` | Open | None; `UnknownInputTest` asserts that verdict | [placeholder-counter](bugs/placeholder-counter.md) |
-| fixes-24 | A rerun misses a test of a minimized word by a library or a large map | Open | None | [token-guesses](token-guesses.md). Fixed for a prefix, a suffix and a regular expression's literals (`RerunIT`) |
+| fixes-23 | An invariant on a counter that no request reads is `inconclusive` | Open | `open/newcomer/counter-report` | [placeholder-counter](bugs/placeholder-counter.md) |
+| fixes-24 | A rerun misses a test of a minimized word by a library or a large map | Open | `open/hash-setting`, as C6 | [token-guesses](token-guesses.md). Fixed for a prefix, a suffix and a regular expression's literals (`RerunIT`) |
 | fixes-25 | An idempotency key that holds the month or a local day counts as a fix | Fixed | `RerunIT` | [shared-clock-and-pod-name](bugs/shared-clock-and-pod-name.md) |
-| fixes-26 | A rerun misjudges a fix if a custom Kafka partitioner ignores keys | Open | None | [rerun-on-another-build](bugs/rerun-on-another-build.md) |
-| fixes-27 | A report reruns only one occurrence of each variant | Open | None | [first-proof-is-kept](bugs/first-proof-is-kept.md) |
+| fixes-26 | A rerun misjudges a fix if a custom Kafka partitioner ignores keys | Open | `RepartitioningTest` (`custom-partitioner`) | [rerun-on-another-build](bugs/rerun-on-another-build.md) |
+| fixes-27 | A report reruns only one occurrence of each variant | Open | `ShownProofTest` (`one-rerun-occurrence`) | [first-proof-is-kept](bugs/first-proof-is-kept.md) |
 | fixes-28 | The rerun of an older bundle without its callers misses a check that moves into them | Open | None | [rerun-of-a-slice](bugs/rerun-of-a-slice.md) |
 | fixes-29 | A race is an anomaly if its validation cannot run, as when the sandbox lacks memory for all services | Open | None | [whole-run-validation](whole-run-validation.md) |
 | fixes-30 | Copied headers that reach different processes, or an older agent, still split a trace | Open | None | [hop-forwards-all-headers](bugs/hop-forwards-all-headers.md). Consecutive copies to two services give no finding (`finds/slices/hop-split`). Overlapping ones and an older agent are untested |
 | fixes-31 | A lagging consumer is not awaited if it has never had a message, is a second group, or has a channel with an id | Open | `WaitingAssemblyTest` (`second-group`), `WaitingAssemblyTest` (`unknown-consumer`) | [lagging-consumer](bugs/lagging-consumer.md). Fixed for a Redis or Kafka loop that has polled (`PollCallTest`, `KafkaRecordingTest`) |
 | fixes-32 | A redelivery after a crash or rebalance, and a plain loop's retry from memory, are not seen | Open | None | [ignored-redelivery](bugs/ignored-redelivery.md) |
-| fixes-33 | A candidate does not wait for a timer that has not fired, or a queue that no worker has polled | Open | None | [background-work-counted-as-finished](bugs/background-work-counted-as-finished.md). A timer no longer clears a race (`OutsideWorkIT`) |
+| fixes-33 | A candidate does not wait for a timer that has not fired, or a queue that no worker has polled | Open | `UnfinishedWorkTest` (`unfired-timer`) | [background-work-counted-as-finished](bugs/background-work-counted-as-finished.md). A timer no longer clears a race (`OutsideWorkIT`) |
 | fixes-34 | A repair by a stored routine or `COPY` is not seen | Open | `SqlClassifierTest` (`routine-repair`) | [unrecorded-repair-jobs](bugs/unrecorded-repair-jobs.md) |
 | fixes-35 | With the validation, a real oversell at depth 30 has no report 130 s after the traffic | Fixed | `SequenceSearchTest` | [deep-oversell-unreported-at-timeout](bugs/deep-oversell-unreported-at-timeout.md) |
 | fixes-36 | After the fix of proofs-13, no oversell was proven on a Redis client's event loop | Fixed | `RedisSafetyIT.commandOfAnEventLoopHasTheTtlOfItsKey`, `ReactiveReplayIT` | [event-loop-ttl](bugs/event-loop-ttl.md) |

@@ -10,7 +10,7 @@ No test or case was deleted, no seed or timeout was changed, and `corpus/recorde
 | `LateConsumerIT` | After it had reported its correct twin under load, it waits until production's consumer polls. Its assertions, delays and timeouts are unchanged | **That failure was a real false report, and the edit removes its trigger.** The test's subject is the sandbox's consumer, so it was not restored. `WaitingAssemblyTest` (`unknown-consumer`) fails for [the cause](bugs/lagging-consumer.md), and no test of the whole system does |
 | `OutsideWorkIT`, scenario `logged` | After its correct twin was doubted under load, each of the two got its own table of events. The assertions are unchanged | A correct flow that shares its outbox table with concurrent requests of another |
 | `ReportPreviewTest.jobOfAPreviewPrecedesTheQueue…` | An expiring lease replaced the leader change | Nothing. **Restored:** it now runs with both, and passes |
-| Fault test: `DecisionClient` | With `--delay-commands`, status 400, 409 or 413 counts as an unacknowledged write. Without it they end the run again | The exemption holds for the whole run, not only for an overtaken command or empty controllers. No rule requires an acknowledged decision, so **a product that refuses all of them passes**. Only the summary's count shows it |
+| Fault test: `DecisionClient` | With `--delay-commands`, status 400, 409 or 413 counts as an unacknowledged write. Without it they end the run again | The exemption holds for the whole run, not only for an overtaken command or empty controllers. No rule requires an acknowledged decision, so **a product that refuses all of them passes**. Only the summary's count showed it, until [the second review](#a-second-review-up-to-fcc82b30) |
 | `RecheckTest.gapLeavesTheRefundUnknown…` | A gap in a service that never called the provider was expected to give an anomaly, and now a report. Its fake searcher decides whether a loss is a gap | The new expectation admits a false report, if a service's first call to the host is the lost refund. The README lists that, but no test fails for it. `WitnessLookupTest` covers the real decision, and no test joins both halves |
 | `SlicedCheckoutIT.provesARaceInLockstepWithUncertainClocks` | The clocks' uncertainty fell from ten minutes to 1 s, and each request starts 5 s before its first event. It also requires a proof from the slice | A deep proof whose requests may have started in either order. The former shape [passed without the fix](bugs/lockstep-requests-wait-for-each-other.md). `UncertainOrderIT` keeps its ten minutes |
 | `corpus/verify --flows` | Only the selected flows' jobs run. Failed API requests are repeated until the drain's timeout | A selection no longer runs beside the other flows' jobs, so it is lighter than before. A whole set is unchanged. An API that fails for minutes no longer fails the run |
@@ -42,7 +42,19 @@ No test or case was deleted, no seed or timeout was changed, and `corpus/recorde
 
 ## A case that passes on its bug
 
-`entityhash` of `cases/verdicts` was named as the failing case of C6, but is declared a correct fix. It passes on `fixed`, which is the bug.
+`entityhash` of `cases/verdicts` was named as the failing case of C6, but is declared a correct fix. It passed on `fixed`, which is the bug. It is now declared a partial fix, and fails as `open/hash-setting`.
+
+## A second review, up to `fcc82b30`
+
+Another model reviewer, who wrote none of these five changes, checked them.
+
+| Test | Change | Check | Verdict |
+|---|---|---|---|
+| Fault test: `ReportRerunner` | It removes the redaction key's id from the sent events before it compares them with a bundle | By reading, `RedactionKeyIds.removeIds` drops only the 12 bytes of an entry's footer, and only from the sent side. A bundle that kept the id, or lost another hint, still differs | As strict, and needed, because candidates drop that id by design |
+| `RedactionDigestTest` | A new digest, after ids inside cookies became secrets | The generator ran with and without `EntryCredentials.addParts`, and gave the new and the old digest. 51 of 340,000 outputs differ, and none in length. In 49, fewer parts of the sample JWT stay in clear. In the other two, its claim is replaced | As strict. The changed outputs all have a JWT as their cookie, so `RedactorTest` alone covers the other signed cookies |
+| `SqlClassifierTest` | Three statements with a subquery had to be unparsed. They and five more must now have both scans | Stricter for those eight. But the parser's count of `SELECT` keywords went with the test, and had protected every other clause | **Restored as a test:** `subqueryIsModeledOrLeavesItsStatementUnparsed` has 20 further clauses, which all pass |
+| `LateConsumerIT` | It waits until production's consumer polls | The former test failed only if the consumer's first poll came over 5 s after the publish, which load decided. Without the wait, it would fail at random on a known bug | Looser, and **not restored**. `WaitingAssemblyTest` (`unknown-consumer`) fails for that bug in every run |
+| Fault test: `DecisionClient` | With `--delay-commands`, any refusal counted as an unacknowledged write | As in the first review. `RevisionClient` also hid the refusals from it | **Restored:** the rule `decisions_are_accepted` rejects status 400 and 413, a 409 without a pending earlier write, and a run without an acknowledged decision. Only writes with a revision during an empty start are exempt |
 
 ## The oracle's rules since `16e159c7`
 

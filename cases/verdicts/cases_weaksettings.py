@@ -11,9 +11,8 @@ def add_case(name, setup, lock_condition, **options):
 TRANSACTION_CONDITION = ('!redis.execute(new SessionCallback<List<Object>>() { public List<Object> execute(RedisOperations operations) {'
                          ' redis.multi(); getValue("locking:" + id); getValue("locale:" + id); return redis.exec(); } }).contains("off")')
 
-# Correct fixes.
+# A correct fix.
 add_case("globalvalue", 'setValue("locking", "on"); ', '!"off".equals(getValue("locking"))')
-add_case("entityhash", '$H.put(toKey("settings:" + id), "locale", "de"); ', '!$H.entries(toKey("settings:" + id)).containsKey("exempt")')
 
 # An entity that sends no traffic may have the value that disables the lock.
 add_case("entityvalue", 'setValue("locking:" + id, "on"); ', '!"off".equals(getValue("locking:" + id))', has_partial_fix=True)

@@ -6,4 +6,5 @@
 - **Fix:** For a SQL insert, related writers are searched from the start of its request.
 - **Cost:** A few more related traces for such witnesses.
 - **Test:** `WriteHistoryTest.insertThatOvertookAnUncommittedOneIsRelated`.
-- **Still open:** In the case `cursor`, the harmful occurrences yield no witness: a query with only a range reads `table:*`, which an insert with an identifying value does not write.
+- **Later:** A query with only a range reads `table:*`, which an insert with an identifying value did not write. It now does, and the case `cursor` is in `cleared/search`.
+- **Still open:** An update of a row that the query did not return. `SqlClassifierTest` (`range-query`) shows it.
