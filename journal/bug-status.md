@@ -10,7 +10,7 @@ The table has the bugs that were known at `16e159c7`, and all that were found in
 | No possible fix | A journal entry shows that | 3 |
 | Scope | A [limit](../docs/limits.md) that breaks no promise | 11 |
 
-76 open rows have no failing test, case or command. 24 of those are W rows: gaps in the checks, and single failures that did not recur. Some rows are duplicates, and the README's [known issues](../README.md#known-issues) merge them.
+77 open rows have no failing test, case or command. 24 of those are W rows: gaps in the checks, and single failures that did not recur. Some rows are duplicates, and the README's [known issues](../README.md#known-issues) merge them.
 
 | Ids | Origin |
 |---|---|
@@ -188,11 +188,11 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | W3 | The oracle's rule for stored statuses had no review, and the checker lacks it | Open | None | Reviewed in [test-review](test-review.md#changes-that-had-no-review-at-16e159c7). The checker still lacks the rule |
 | W4 | The total power loss was removed from the test of occurrence counts | Fixed | `LateAndReplayedConflictTest` (`surplus-occurrences`) | The case is back, and expected to fail for N2 |
 | W5 | The fleet's deep twins were loosened, and their earlier shape was not kept as a bug | Open | `bin/fleet verify --depth 15 --rows 93` | The shape is back as a bug, and has not run under Raceproof |
-| W6 | Incident 6 accepts an anomaly where it required a report | Open | `open/oversell-report` | The expectation is back, and the group has not run |
+| W6 | Incident 6 accepts an anomaly where it required a report | Open | `open/oversell-report` | The expectation is back, and the group fails with an anomaly |
 | W7 | Three harnesses' start-up timeouts were raised | Scope | None | Reviewed in [test-review](test-review.md#changes-that-had-no-review-at-16e159c7): they bound no result |
 | W8 | The oracle's and the corpus's tests accept anomalies, or check only counts | Open | None | |
 | W9 | Several tests decide or declare their race instead of needing a proof | Open | None | |
-| W10 | An `open/` group passes on any verdict | Fixed | `cases/run-groups` prints `WORSE` | The known outcomes come from this table. No open group has run since |
+| W10 | An `open/` group passes on any verdict | Fixed | `cases/run-groups` prints `WORSE` | Most known outcomes come from this table, not from a run |
 | W11 | The checker's exactness rule is wider than the oracle's, and they share an evaluator | Open | None | |
 | W12 | No zone's loss cuts a planted race, and some timings and bounds are not varied | Open | None | |
 | W13 | Tests skip without their environment, and many were never seen to fail | Open | None | |
@@ -273,7 +273,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | connectors-11 | A reactive Redis consumer's races are unseen | Open | `open/connectors/reactive-consumer` | Its service is now "not watched", with an alert, but has no finding ([unseen-async-workers](bugs/unseen-async-workers.md)) |
 | connectors-12 | An oversold stock inside a MongoDB array is only an anomaly | Open | `open/connectors/array-oversell` | |
 | connectors-13 | An oversell whose check is an aggregation has no finding | Open | `open/connectors/indirect-reads` | It is now `inconclusive`, and still no report ([mongodb-missing-reads](bugs/mongodb-missing-reads.md)) |
-| connectors-14 | A coroutine worker behind `select` or a dropping channel is unseen | Open | `open/connectors/channel-worker` | As connectors-11 |
+| connectors-14 | A coroutine worker behind `select` or a dropping channel is unseen | Open | `open/connectors/channel-worker` | It is now `inconclusive`, and its service "not watched" ([unseen-async-workers](bugs/unseen-async-workers.md)) |
 | history-1 | A refunded duplicate becomes a report once the refund has left the logs | Fixed | `WitnessLookupTest`, `RecheckTest`, `finds/history/refund-then-catalog-change`, `finds/history/withdrawn-then-retry`, `finds/history/refund-with-long-staleness`, `finds/history/refund-during-worker-outage` | [expired-refund](bugs/expired-refund.md) |
 | history-2 | An earlier decision overwrites an acknowledged one | Fixed | `DecisionRoutesTest`, `RevisionTableTest`, `finds/history/decision-reverted-by-pause`, `finds/history/decision-reverted-by-partition` | [repeated-command](bugs/repeated-command.md) |
 | history-3 | A refund in a delayed batch leaves the report standing | Fixed | `WitnessLookupTest`, `RecheckTest`, `finds/history/refund-while-cut-off` | [expired-refund](bugs/expired-refund.md) |
@@ -283,7 +283,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | history-7 | One failing webhook receiver costs the others their withdrawal | Fixed | `ReportModelTest`, `finds/history/withdrawal-with-failing-receiver` | [one-flag-for-all-receivers](bugs/one-flag-for-all-receivers.md) |
 | history-8 | A deploy within `max_staleness` cancels a withdrawal | Fixed | `ReportModelTest`, `finds/history/refund-then-deploy` | [one-occurrence-decides-a-report](bugs/one-occurrence-decides-a-report.md) |
 | history-9 | Two withdrawals have one `Raceproof-Delivery` | Fixed | `ReportModelTest`, `finds/history/delete-and-recur` | [one-flag-for-all-receivers](bugs/one-flag-for-all-receivers.md) |
-| history-10 | After two zones' loss, the last one samples at a low load | Fixed | `ZoneTest`, `finds/history/last-zone-samples` | [stall-taken-for-capacity](bugs/stall-taken-for-capacity.md). The case passed three times in a row. Two earlier runs, and a later one on four shared cores, ended with `pending` races, for an unknown cause |
+| history-10 | After two zones' loss, the last one samples at a low load | Fixed | `ZoneTest`, `finds/history/last-zone-samples` | [stall-taken-for-capacity](bugs/stall-taken-for-capacity.md). The case passed three times in a row. It fails on saturated cores, with `pending` races and no gap, because it allows 70 s for four restarts and 20 proofs. In the last such run, the first report came after 39 s, and then one every 3 s |
 | operator-1 | A restored controller diverges from the others | Fixed | `RestoreTest`, `finds/operator/restore-after-empty-start`, `finds/operator/rolling-snapshot-restore` | [restore-after-empty-start](bugs/restore-after-empty-start.md) |
 | operator-2 | The same as history-5 | Fixed | `ReportModelTest`, `finds/operator/business-withdrawal` | [one-occurrence-decides-a-report](bugs/one-occurrence-decides-a-report.md) |
 | operator-3 | The same as history-6 | Fixed | `ReportModelTest`, `finds/operator/low-withdrawal` | [one-flag-for-all-receivers](bugs/one-flag-for-all-receivers.md) |
@@ -377,8 +377,8 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | core-8 | A race has no finding if its requests write a random id and respond after 60 s | Fixed | `EmitterSessionTest`, `finds/history/slow-request-with-random-id` | [held-command-dropped](bugs/held-command-dropped.md). A random id in the key still leaves a gap |
 | core-9 | An instance that dies while it catches up pins every log, and its events stay `buffered` | Fixed | `MembershipTest`, `finds/history/kill-during-catch-up` | [death-during-catch-up](bugs/death-during-catch-up.md) |
 | core-10 | On slow links, one collector's restart stops ingestion | Fixed | `SecondCopyTest`, `finds/history/restart-on-slow-links` | [copies-fill-slow-links](bugs/copies-fill-slow-links.md) |
-| messaging-1 | A correct Spring Kafka listener that is retried from memory is reported | Open | `open/messaging/retried-consumers` | No longer a report by default (`WitnessGateTest`, `KafkaRecordingTest`, [ignored-redelivery](bugs/ignored-redelivery.md)). It still gets an anomaly, a likely one for a batch listener |
-| messaging-2 | A correct consumer that reconnects without a commit is reported | Open | `open/messaging/retried-consumers` | No longer a report (`WitnessGateTest`, `KafkaRecordingTest`, [ignored-redelivery](bugs/ignored-redelivery.md)). It still gets an unwitnessed anomaly |
+| messaging-1 | A correct Spring Kafka listener that is retried from memory is reported | Open | None; `finds/messaging/spring-batch-retry` and `finds/messaging/spring-retained-retry` pass | No longer a report by default (`WitnessGateTest`, `KafkaRecordingTest`, [ignored-redelivery](bugs/ignored-redelivery.md)). It still gets an anomaly, a likely one for a batch listener |
+| messaging-2 | A correct consumer that reconnects without a commit is reported | Open | `open/messaging/reopened-consumer` | No longer a report (`WitnessGateTest`, `KafkaRecordingTest`, [ignored-redelivery](bugs/ignored-redelivery.md)). It still gets an unwitnessed anomaly |
 | messaging-3 | A Kafka consumer's lag gives a false report, or hides a double charge | Fixed | `WaitingAssemblyTest`, `KafkaRecordingTest`, `finds/messaging/lagging-repair`, `finds/messaging/lagging-charge` | [lagging-consumer](bugs/lagging-consumer.md) |
 | messaging-4 | An unchanged build is `fixed` if one key's records reach different partitions | Fixed | `KafkaDriverTest`, `finds/messaging/partitioner-rerun` | [rerun-on-another-build](bugs/rerun-on-another-build.md) |
 | messaging-5 | Consumer groups whose ids differ only in a number are one group in a replay | Open | `open/messaging/numbered-groups`, `open/messaging/instance-groups` | [numbered-consumer-groups](bugs/numbered-consumer-groups.md) |
