@@ -10,7 +10,7 @@ The table has the bugs that were known at `16e159c7`, and all that were found in
 | No possible fix | A journal entry shows that | 3 |
 | Scope | A [limit](../docs/limits.md) that breaks no promise | 11 |
 
-77 open rows have no failing test, case or command. 24 of those are W rows: gaps in the checks, and single failures that did not recur. Some rows are duplicates, and the README's [known issues](../README.md#known-issues) merge them.
+76 open rows have no failing test, case or command. 24 of those are W rows: gaps in the checks, and single failures that did not recur. Some rows are duplicates, and the README's [known issues](../README.md#known-issues) merge them.
 
 | Ids | Origin |
 |---|---|
