@@ -5,8 +5,8 @@ The table has the bugs that were known at `16e159c7`, and all that were found in
 
 | State | Meaning | Rows |
 |---|---|---|
-| Fixed | The named test guards the fix | 276 |
-| Open | The named test or case is expected to fail, and a named command has shown the bug. A bug that is partly fixed is open, with what remains | 223 |
+| Fixed | The named test guards the fix | 278 |
+| Open | The named test or case is expected to fail, and a named command has shown the bug. A bug that is partly fixed is open, with what remains | 222 |
 | No possible fix | A journal entry shows that | 3 |
 | Scope | A [limit](../docs/limits.md) that breaks no promise | 11 |
 
