@@ -26,7 +26,7 @@ public final class ClusterClock implements Scheduler {
    * @param transitMicros the least recent difference between a reading's receive time and its send
    *     time: this monotonic clock's lead over the peer's, plus the latency
    */
-  private record Peer(ClockReading reading, long transitMicros, long receivedMicros) {}
+  private record Peer(String id, ClockReading reading, long transitMicros, long receivedMicros) {}
 
   /** The offsets that the readings cannot tell from a reference clock's. */
   private record OffsetRange(long minMicros, long maxMicros) {
@@ -91,7 +91,7 @@ public final class ClusterClock implements Scheduler {
         getMonotonicMicros());
   }
 
-  void addReading(long senderIncarnation, ClockReading reading) {
+  void addReading(String senderId, long senderIncarnation, ClockReading reading) {
     long now = getMonotonicMicros();
     long transitMicros = now - reading.sentMicros();
     Peer previous = peers.get(senderIncarnation);
@@ -99,7 +99,9 @@ public final class ClusterClock implements Scheduler {
       long driftMicros = (now - previous.receivedMicros) * MAX_DRIFT_PARTS_PER_MILLION / 1_000_000;
       transitMicros = Math.min(transitMicros, previous.transitMicros + driftMicros);
     }
-    peers.put(senderIncarnation, new Peer(reading, transitMicros, now));
+    // The earlier process of a restarted collector would give its system clock a second vote.
+    peers.values().removeIf(peer -> peer.id.equals(senderId));
+    peers.put(senderIncarnation, new Peer(senderId, reading, transitMicros, now));
   }
 
   /**

@@ -107,7 +107,7 @@ public final class Peers {
 
   public void recordProgress(Member sender, PeerMessage.Progress progress) {
     if (sender.incarnation() != self.incarnation()) {
-      clock.addReading(sender.incarnation(), progress.clock());
+      clock.addReading(sender.id(), sender.incarnation(), progress.clock());
     }
     reports.put(sender.incarnation(), new Report(progress, clock.getMonotonicMicros()));
   }

@@ -145,6 +145,21 @@ class ClusterClockTest {
   }
 
   @Test
+  void restartedCollectorHasOneVote() {
+    addHosts(0, 0, HOUR_MICROS);
+    runTicks(5, LATENCY_MICROS);
+    hosts.remove(1);
+    runTicks(200, LATENCY_MICROS);
+
+    Host restarted = new Host(HOUR_MICROS);
+    restarted.id = hosts.get(1).id;
+    hosts.set(1, restarted);
+    runTicks(5, LATENCY_MICROS);
+
+    assertThat(hosts.get(0).measureError()).isZero();
+  }
+
+  @Test
   void twoDistantClocksReportTheirSpread() {
     addHosts(0, HOUR_MICROS);
 
@@ -176,7 +191,7 @@ class ClusterClockTest {
         for (Host receiver : hosts) {
           if (sender.incarnation != receiver.incarnation) {
             PeerMessage.ClockReading reading = sender.clock.createReading(receiver.incarnation);
-            deliveries.add(() -> receiver.clock.addReading(sender.incarnation, reading));
+            deliveries.add(() -> receiver.clock.addReading(sender.id, sender.incarnation, reading));
           }
         }
       }
@@ -196,6 +211,7 @@ class ClusterClockTest {
     final long incarnation = random.nextLong();
     final long bootMicros = nowMicros - random.nextLong(HOUR_MICROS);
     final ClusterClock clock;
+    String id = "collector-" + incarnation;
     long skewMicros;
 
     Host(long skewMicros) {

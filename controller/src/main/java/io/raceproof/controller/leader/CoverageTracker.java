@@ -89,12 +89,16 @@ final class CoverageTracker {
    * Throws while a new leader expects its first status.
    */
   Instant requireClusterTime(ControllerState state) throws NoLeaderException {
-    if (statuses.isEmpty()
-        && !state.getMembership().getMap().collectors().isEmpty()
+    if (lacksClusterTime(state)
         && access.getTime().isBefore(termStartAt.plus(FIRST_STATUS_TIMEOUT))) {
       throw new NoLeaderException("the leader has not yet received the collectors' time");
     }
     return access.getTime().plus(getClockOffsetMicros(), ChronoUnit.MICROS);
+  }
+
+  /** Whether there are collectors, but none has sent this leader its time. */
+  boolean lacksClusterTime(ControllerState state) {
+    return statuses.isEmpty() && !state.getMembership().getMap().collectors().isEmpty();
   }
 
   /** Whether a missing seal of the emitter may be due to this leader's start or to a failover. */

@@ -3,6 +3,7 @@ package io.raceproof.controller.leader;
 import io.raceproof.controller.state.ControllerState;
 import io.raceproof.controller.state.Job;
 import io.raceproof.controller.state.Priority;
+import io.raceproof.controller.state.Report;
 import io.raceproof.controller.state.SignatureHistory;
 import java.time.Duration;
 import java.time.Instant;
@@ -90,6 +91,9 @@ record JobRanker(
     if (state.getReports().isPreviewJob(job)) {
       return JobTier.NEW_ANOMALY;
     }
+    if (isRecheck(state, history, job)) {
+      return JobTier.RERUN;
+    }
     if (recent.hasReport(state, job)) {
       return JobTier.REPORTED;
     }
@@ -106,6 +110,15 @@ record JobRanker(
       return JobTier.LIKELY_HARMLESS;
     }
     return recent.isInBacklog(job) ? JobTier.BACKLOG : tier;
+  }
+
+  /** Whether {@code job} is the second replay of a report, which may withdraw it. */
+  private static boolean isRecheck(ControllerState state, SignatureHistory history, Job job) {
+    return history
+        .findReport(state.getReports())
+        .flatMap(Report::findRecheck)
+        .filter(recheck -> recheck.queued() && recheck.job().witness().equals(job.witness()))
+        .isPresent();
   }
 
   private JobTier selectTierByPriority(ControllerState state, SignatureHistory history, Job job) {

@@ -6,7 +6,9 @@ enum JobTier {
   NEW_ANOMALY,
   NEW_CLASS,
   REPEATED_ANOMALY,
-  /** A report's schedule on a new build, or a kept candidate under new inputs. */
+  /**
+   * A report's second replay, its schedule on a new build, or a kept candidate under new inputs.
+   */
   RERUN,
   /** Frequent sites on a key or key pattern that has many jobs. */
   BACKLOG,

@@ -109,6 +109,10 @@ public final class LaterCallService {
   }
 
   private boolean tryRunSearch(Searcher searcher) throws IOException {
+    // A clock that is ahead would complete or drop each search, and prune the stored losses.
+    if (access.callLocked(coverage::lacksClusterTime)) {
+      return false;
+    }
     Duration maxStaleness = configuration.get().declarations().maxStaleness();
     long nowMicros = access.callLocked(state -> EpochMicros.of(coverage.getClusterTime()));
     retryMicros.values().removeIf(micros -> micros <= nowMicros);

@@ -125,6 +125,47 @@ class RecheckTest {
   }
 
   @Test
+  void newLeaderSearchesNothingBeforeItHasTheCollectorsTime() throws IOException {
+    List<Boolean> completions = new ArrayList<>();
+    leader.searcher =
+        (candidate, known, complete, losses) -> {
+          completions.add(complete);
+          return List.of();
+        };
+    sendDefects(List.of());
+    replayNewWitness(PROVEN);
+
+    leader.now = leader.now.plusSeconds(900);
+    leader.startTerm();
+    leader.advanceSeconds(1);
+
+    assertThat(completions).isEmpty();
+    assertThat(leader.state.getLaterCalls().listPending()).hasSize(1);
+  }
+
+  @Test
+  void secondReplayOfAHighReportDoesNotWaitForHarmlessClasses() throws IOException {
+    Witness reported = Samples.createAnomalyAt(1, leader.now);
+    leader.reportWorker(TestLeader.WORKER, 1);
+    leader.replayWitness(reported, PROVEN);
+    leader.advanceSeconds(66);
+    leader.reportWorker(TestLeader.WORKER, 1);
+    for (int signature = 2; signature < 40; signature++) {
+      leader.submitWitness(
+          Samples.moveWitness(Samples.createWitness(signature, 1, Anomaly.NONE), leader.now));
+    }
+
+    List<Witness> replayed = new ArrayList<>();
+    while (replayed.size() < 8) {
+      ReplayJob job = leader.leaseJob();
+      replayed.add(job.decodeCandidate().witness());
+      leader.completeJob(job, new Verdict.Refuted("no harm"));
+    }
+
+    assertThat(replayed).contains(reported);
+  }
+
+  @Test
   void queuedWorkflowGetsItsLaterCallsToo() throws IOException {
     List<LaterCalls> found = List.of(new LaterCalls(1, 0, List.of(), 0, false, true));
     leader.searcher = (candidate, known, complete, losses) -> found;
@@ -542,6 +583,7 @@ class RecheckTest {
 
     leader.now = leader.now.plusSeconds(60);
     leader.startTerm();
+    sendDefects(List.of());
 
     assertThat(leaseAfter(10).laterCalls()).singleElement().matches(LaterCalls::hasGap);
   }

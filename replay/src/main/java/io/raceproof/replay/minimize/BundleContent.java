@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import io.raceproof.payload.Document;
 import io.raceproof.payload.Documents;
+import io.raceproof.payload.format.Base64Format;
 import io.raceproof.protocol.codec.Bytes;
 import io.raceproof.protocol.event.ConsumedValue;
 import io.raceproof.protocol.event.Event;
@@ -17,17 +18,19 @@ import io.raceproof.protocol.finding.Bundle;
 import io.raceproof.protocol.json.Json;
 import io.raceproof.stores.api.ValueRewriter;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Renders all of a bundle as JSON in which no recorded value is still encoded. */
 public final class BundleContent {
-  /** The claims of a JWT inside a header or sentence. */
-  private static final Pattern EMBEDDED_JSON = Pattern.compile("\\beyJ[\\w-]+");
+  /** Base64 that no format unwraps, such as a form's, or the claims of a JWT in a header. */
+  private static final Pattern BASE64_RUN = Pattern.compile("[\\w+/-]{12,}={0,2}");
 
   private BundleContent() {}
 
@@ -80,7 +83,7 @@ public final class BundleContent {
         response.parts);
   }
 
-  private static Object decodeBytes(Bytes content) {
+  static Object decodeBytes(Bytes content) {
     return convertDocument(Documents.parseDocument(content));
   }
 
@@ -94,12 +97,13 @@ public final class BundleContent {
     }
     String text = ((Document.Text) document).text();
     List<Object> embedded =
-        EMBEDDED_JSON
+        BASE64_RUN
             .matcher(text)
             .results()
-            .map(match -> Documents.parseDocument(Bytes.ofUtf8(match.group())))
-            .filter(Document.Fields.class::isInstance)
-            .map(BundleContent::convertDocument)
+            .map(match -> match.group().getBytes(StandardCharsets.US_ASCII))
+            .filter(run -> Base64Format.startsReadableContent(run, 0))
+            .flatMap(run -> Stream.ofNullable(Base64Format.decodeText(run, 0, run.length)))
+            .map(content -> decodeBytes(Bytes.wrap(content)))
             .toList();
     return embedded.isEmpty() ? text : Map.of(text, embedded);
   }
