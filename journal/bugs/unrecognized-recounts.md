@@ -23,3 +23,21 @@ A lookup returns writes, not the paths that led to them. So these real races are
 ## What remains
 
 An endpoint that repairs a value from memory alone shows no source, and is reported. So is one whose recount has never run, until it does.
+
+## Recall
+
+`bin/score-corpus --flows` is unchanged, but it does not run the worker. So the corpus's bugs whose recorded trials have a proof ran live, once, on four saturated cores of a shared machine.
+
+| Set | Confirmed | Others |
+|---|---|---|
+| 1 | 19 of 20 | `listing` |
+| 2 | 17 of 20 | `snapshotundo`, `pricecache`, `earlyeviction` |
+| 3 | 14 of 16 | `dropshipbatch`, `tariffcache` |
+| 4 | 25 of 26 | `sanctionscreen` |
+| 5 | No result | Its queue had not drained after 10 minutes |
+| 6 | 8 of 10 | `declineoverwrite`, `writebehind` |
+
+None of the nine has a later write or a loss as its reason. `snapshotundo` and `declineoverwrite` were [anomalies before](../later-repairs.md#results). Six of the others lacked a recorded order, overlap or value, and were not run again.
+
+**`earlyeviction` was `benign`**, although production violated its invariant once. The reason was that its reader "detects that the key is out of date". Alone, it was confirmed twice with these fixes and once without.
+The run's data was not kept, so the cause is unknown. A guess from reading is that only an occurrence whose fill followed the commit was replayed.
