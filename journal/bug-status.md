@@ -5,12 +5,12 @@ The table has the bugs that were known at `16e159c7`, and all that were found in
 
 | State | Meaning | Rows |
 |---|---|---|
-| Fixed | The named test guards the fix | 278 |
-| Open | The named test or case is expected to fail, and a named command has shown the bug. A bug that is partly fixed is open, with what remains | 223 |
+| Fixed | The named test guards the fix | 281 |
+| Open | The named test or case is expected to fail, and a named command has shown the bug. A bug that is partly fixed is open, with what remains | 224 |
 | No possible fix | A journal entry shows that | 3 |
 | Scope | A [limit](../docs/limits.md) that breaks no promise | 11 |
 
-77 open rows have no failing test, case or command. 24 of those are W rows: gaps in the checks, and single failures that did not recur. Some rows are duplicates, and the README's [known issues](../README.md#known-issues) merge them.
+72 open rows have no failing test, case or command. 24 of those are W rows: gaps in the checks, and single failures that did not recur. Some rows are duplicates, and the README's [known issues](../README.md#known-issues) merge them.
 
 | Ids | Origin |
 |---|---|
@@ -546,6 +546,10 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | maintenance-4 | An idempotency key that differs between instances is `fixed`, and its double charges are `refuted` | Fixed | `IncompleteFixIT`, `PathCoverageTest`, `finds/maintenance/key-with-local-sequence`, `finds/maintenance/key-with-port` | [keys-of-an-instance](bugs/keys-of-an-instance.md) |
 | maintenance-5 | A fallback without the guard is `fixed` | Fixed | `IncompleteFixIT`, `finds/maintenance/unguarded-second-attempt`, `finds/maintenance/lock-wait-fails-open`, `finds/maintenance/stale-lock-takeover` | [locks-that-fail-in-a-queue](bugs/locks-that-fail-in-a-queue.md). A wait of over 5 s is not tested |
 | maintenance-6 | A fix behind a random rollout is `fixed` | Fixed | `IncompleteFixIT`, `finds/maintenance/random-rollout` | [random-rollout](bugs/random-rollout.md) |
+| promises-1 | A failover to a controller whose clock is ahead leaves a refunded duplicate a report | Fixed | `RecheckTest`, `finds/promises/failover-to-fast-clock` | [wrong-clock-after-a-restart](bugs/wrong-clock-after-a-restart.md) |
+| promises-2 | A restarted collector's wrong clock counts twice, and later races have no finding | Fixed | `ClusterClockTest`, `finds/promises/restart-with-fast-clock` | [wrong-clock-after-a-restart](bugs/wrong-clock-after-a-restart.md) |
+| promises-3 | A silent instance of an unrelated service leaves deep races `incomplete` if both read one key pattern | Open | `open/promises/silent-reader-of-shared-key` | [silent-reader-blocks-deep-races](bugs/silent-reader-blocks-deep-races.md) |
+| promises-4 | A report's withdrawal waits behind every harmless replay | Fixed | `RecheckTest`, `finds/promises/withdrawal-behind-backlog` | [withdrawal-behind-the-backlog](bugs/withdrawal-behind-the-backlog.md) |
 
 ## Leads
 

@@ -56,6 +56,23 @@ Another model reviewer, who wrote none of these five changes, checked them.
 | `LateConsumerIT` | It waits until production's consumer polls | The former test failed only if the consumer's first poll came over 5 s after the publish, which load decided. Without the wait, it would fail at random on a known bug | Looser, and **not restored**. `WaitingAssemblyTest` (`unknown-consumer`) fails for that bug in every run |
 | Fault test: `DecisionClient` | With `--delay-commands`, any refusal counted as an unacknowledged write | As in the first review. `RevisionClient` also hid the refusals from it | **Restored:** the rule `decisions_are_accepted` rejects status 400 and 413, a 409 without a pending earlier write, and a run without an acknowledged decision. Only writes with a revision during an empty start are exempt |
 
+## A third review, after `fcc82b30`
+
+A further model reviewer, who wrote none of these changes, read each of them. It ran none against a faulty build.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `ImageReplayIT` | One race whose requests Redis holds until they overlap, instead of one each second until a finding | The same assertions and timeouts, and stricter on detection, since one race must suffice. It no longer has a proof after the tag's move, which only `RerunBuildsTest` covers. The longer Redis timeout of `CanaryShop` bounds no result |
+| `AgentLifecycleIT` | It checks the first of up to three exits that has a last seal | The same bounds for a sealed exit, which is what the test's name states. **Looser in one way:** an exit without a last seal that lost a command failed before, and now may happen twice. Three such exits fail even with right counts, and `UnhookedLibraryIT` requires a last seal at its first try. The cause of the failure behind this change is only inferred |
+| `SqlFixRerunIT` | Four tests instead of one | All 17 reruns and `checkRemedies` remain, with the same builds and exit statuses. The five correct fixes still run as one directory. The bound on searches is new, so it is stricter. The other three tests prove only the races whose bundles they rerun |
+| `RecheckTest` | The expected failure `gap-before-outage` sends a status after its failover | As strict, and needed: without a status, the leader would now search nothing, and the test would fail for that reason |
+| `ClusterClockTest` | Each host has an id | As strict. The ids differ and draw no random number, so each seed has its former run |
+| `BackfillTest` | The two tests of the bound let blind writes wait, instead of lost updates | **A lighter workload with the same limits.** [The fix](bugs/backfill-omitted-waiting-anomalies.md) gives up that bound on purpose, since it lost acknowledged races. No test now limits a rebuild behind a waiting anomaly |
+| `ShownHarmTest` | Two expected failures must now pass | Stricter |
+| `ChannelAdviceTest`, `RepairingWritesTest`, `RepartitioningTest`, `SeedingTest`, `ShardHostTest`, `PromiseCheckerTest`, `Workload` | Arguments and further cases. The former cases have their former values | As strict |
+| Fault test: `DecisionClient` | It records each refusal for the checker, instead of throwing or ignoring it | Stricter with delayed commands. Without them, an invalid write now fails the run at its end, by `decisions_are_accepted` |
+| The harnesses of `connectors`, `messaging`, `newcomer`, `host` and `corpus/verify` | Options whose defaults keep the former checks | As strict |
+
 ## The oracle's rules since `16e159c7`
 
 None names an application, a key or a route of the corpus or the cases. These assume a convention, or what an owner accepts. A consequence without a named test or case is from reading.

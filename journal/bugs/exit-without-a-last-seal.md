@@ -5,4 +5,4 @@
 - **Cause (inferred):** An exit waits 3 s for its last batch. After that timeout the collector has no last seal, and takes the rest for a loss of unknown size, as after a kill. The test demanded a complete record all the same.
   That run's output was not kept, so it is not known whether its last seal arrived.
 - **What was ruled out:** 134 exits on saturated cores all had their last seal and correct counts. So had 14 exits whose thread stopped right after its tenth command, as that run's must have.
-- **Fix:** In the test. It checks the first exit that has a last seal, with the same bounds, and fails with the processes' output if three in a row have none. It did not require a last seal before. No other model has reviewed this change yet.
+- **Fix:** In the test. It checks the first exit that has a last seal, with the same bounds, and fails with the processes' output if three in a row have none. It did not require a last seal before. [Another model reviewed it](../review-of-changed-tests.md#a-third-review-after-fcc82b30).
