@@ -62,9 +62,32 @@ The benchmark has its 30,000 recurring harmless classes again. Each row is one r
 | With the early receipts too, six faults of 25 s | **No result.** It used 27 cores on average, and was stopped after 600 s. Prompt recoveries would have ended it in about 470 s |
 
 The nine lookup threads were equally busy, and planted conflicts became slow from about the 80th second. Both fit [the searches for refunds](bugs/refund-searches-blocked-lookups.md), which begin after 65 s.
-That is inferred: a profile on four cores of a flooded machine gave no recording. The searches have been changed, and the benchmark has not run since.
+That is inferred: a profile on four cores of a flooded machine gave no recording. The searches have their own thread since.
 
 `bin/fault-test --scenario clocks` had failed `nodes_recover` once at a load average of 150. It passed without a violation on four busy cores, and the earlier failure's cause is not known.
+
+## Six faults in turn
+
+The run without a result was repeated on `fcc82b30`, with each phase printed as it ends. Each row is one run with 80 s of warm-up and faults of 25 s, on a 32-core virtual machine.
+
+| Load | Warm-up | Recoveries | Cores used |
+|---|---|---|---|
+| 960,000 events/s | 49 of 73 seconds incomplete, and windows up to 21 s late | **None within 60 s.** After the first four faults, the latest window still took 6 to 18 s. The fleet sampled after the zone's loss, and at twice the load the emitters buffered 56 million events. Stopped after 720 s | 24, and the host withheld 3.5 more |
+| 480,000 events/s, with the fixes for the restores | Windows up to 3.5 s late | All within 6 s | 16, and 2.7 withheld |
+| The same on `eb2d260f` | Up to 4.3 s late | All within 3 s | 16 |
+
+So the earlier run had not hung: it was never normal, and waited 75 s after each fault, which exceeds 600 s in all. The passing runs have half of the benchmark's load, and **say nothing for the default one**.
+At the full load, about 200,000 classes were deferred, against 15,000 to 40,000. After the warm-up, the largest consumers were these:
+
+| Threads | Cores at 960,000 events/s | At 480,000 | Work, by a profile at the lower load |
+|---|---|---|---|
+| The searches of the log | 3 to 6 | 1 to 4 | Decoding batches, for one search after another |
+| The generator | 4 | 2 | |
+| The candidates' threads | 2 to 4 | 1 to 3 | Passes over all waiting classes at each tick |
+| Garbage collection | 3 | 1 | |
+| The analysis | 2 | 1 | |
+
+The searches and those passes each cost more than the analysis, and neither was changed.
 
 ## What stands in the way
 
