@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,9 @@ final class NameClassifier {
       List.of("password", "passwd", "pwd", "secret", "token", "apikey", "cvv", "cvc", "ssn");
 
   private static final Set<String> TYPE_LABELS = Set.of("type", "kind", "path");
+
+  /** The identifier in MongoDB's path {@code tokens.$[t]}, which says nothing about the value. */
+  private static final Pattern ARRAY_FILTER = Pattern.compile("\\$\\[\\w++]");
 
   /** MongoDB's operators and type tags, which stand between a field's name and its values. */
   private static final Set<String> TRANSPARENT_NAMES =
@@ -300,7 +304,8 @@ final class NameClassifier {
       plain &= runLength > 0 ? runLength < Sensitivity.MIN_TOKEN_LENGTH : character == '_';
     }
     String decoded = new String(PercentEncoding.decodeText(text, 0, text.length, false), UTF_8);
-    List<String> words = splitWords(decoded);
+    List<String> words =
+        splitWords(decoded.contains("$[") ? ARRAY_FILTER.matcher(decoded).replaceAll("") : decoded);
     // An oversized path is cut inside a word.
     boolean partlyConfigured =
         hasConfiguredNames() && (text.length >= MAX_NAME_LENGTH / 2 || hasConfiguredPart(words));

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The range of a value that follows a sensitive name in plain text: {@code pin=1234}, {@code "pin":
- * "1234"}, {@code <pin>1234}, the next segment of a key or path, or a URL's password.
+ * "1234"}, {@code "pin"=>"1234"}, {@code <pin>1234}, the next segment of a key or path, or a URL's
+ * password.
  *
  * @param document whether the value is a JSON document, which is not percent-encoded
  */
@@ -49,7 +50,15 @@ record NamedValue(Sensitivity sensitivity, int start, int end, boolean document)
     while (nameEnd > Math.max(start, index - MAX_PADDING_LENGTH) && isPadding(text[nameEnd - 1])) {
       nameEnd--;
     }
+    boolean taggedName = separator == ':' && index > start && text[index - 1] == '}';
+    if (taggedName) {
+      // The name is a Redis Cluster hash tag.
+      nameEnd--;
+    }
     int nameStart = findNameStart(text, start, nameEnd);
+    if (taggedName && (nameStart == start || "{:".indexOf(text[nameStart - 1]) < 0)) {
+      return null;
+    }
     if (separator == ':'
         && nameStart - 3 >= start
         && Ascii.hasPrefix(text, nameStart - 3, end, "://")) {
@@ -58,14 +67,17 @@ record NamedValue(Sensitivity sensitivity, int start, int end, boolean document)
         return new NamedValue(Sensitivity.SECRET, index + 1, passwordEnd);
       }
     }
-    int valueStart = index + 1;
-    while (valueStart < Math.min(end, index + MAX_PADDING_LENGTH)
+    // An hstore separates a key from its value by an arrow.
+    int lastIndex = separator == '=' && text[index + 1] == '>' ? index + 1 : index;
+    int valueStart = lastIndex + 1;
+    while (valueStart < Math.min(end, lastIndex + MAX_PADDING_LENGTH)
         && isPadding(text[valueStart])
         && !isQuote(text[valueStart - 1])) {
       valueStart++;
     }
     boolean segment =
-        separator == '/' || (separator == ':' && nameEnd == index && valueStart == index + 1);
+        separator == '/'
+            || (separator == ':' && (nameEnd == index || taggedName) && valueStart == index + 1);
     if (segment && separator == ':' && text[valueStart] == ':') {
       // Spring's caches separate a key from the cache's name by two colons.
       valueStart++;
@@ -84,6 +96,13 @@ record NamedValue(Sensitivity sensitivity, int start, int end, boolean document)
     if (sensitivity.compareTo(Sensitivity.LINK) < 0 || valueStart == end) {
       return null;
     }
+    if (segment && separator == ':' && isHashTag(text, valueStart, end)) {
+      return findSegment(sensitivity, text, valueStart + 1, end);
+    } else if (valueStart == index + 2
+        && lastIndex > index
+        && Ascii.hasPrefix(text, valueStart, end, "NULL")) {
+      return null;
+    }
     int documentEnd = EmbeddedDocuments.findJsonEnd(text, valueStart, end);
     if (documentEnd > valueStart && (separator == '=' || separator == ':')) {
       return new NamedValue(sensitivity, valueStart, documentEnd, true);
@@ -99,6 +118,12 @@ record NamedValue(Sensitivity sensitivity, int start, int end, boolean document)
     boolean prose =
         text[valueStart - 1] == ' ' && Shapes.countDigits(text, valueStart, valueEnd) == 0;
     return prose ? null : new NamedValue(sensitivity, valueStart, valueEnd);
+  }
+
+  /** Whether a segment in braces, and no JSON object, is at {@code start}. */
+  private static boolean isHashTag(byte[] text, int start, int end) {
+    int tagEnd = text[start] == '{' ? Ascii.skipAlphanumeric(text, start + 1, end, "_-%+") : end;
+    return tagEnd < end && text[tagEnd] == '}';
   }
 
   /**
@@ -182,7 +207,10 @@ record NamedValue(Sensitivity sensitivity, int start, int end, boolean document)
                   Shapes.matchFormattedNumber(text, start, end),
                   CardNumbers.matchCard(text, start, start, end)));
       return Ascii.findAny(
-          text, Math.max(start, shapeEnd), end, opening == '>' ? "<" : "&;,\"}< \t\r\n");
+          text,
+          Math.max(start, shapeEnd),
+          end,
+          opening == '>' && text[start - 2] != '=' ? "<" : "&;,\"}< \t\r\n");
     }
     boolean escapedQuote = text[start - 2] == '\\';
     int index = start;

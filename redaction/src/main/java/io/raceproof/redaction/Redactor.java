@@ -231,6 +231,11 @@ public final class Redactor {
     return Sensitivity.RELATED.coversValue(value, 0, value.length);
   }
 
+  /** Whether {@code value} is replaced under a name that precedes tokens and ids alike. */
+  public static boolean isRandomString(byte[] value) {
+    return Sensitivity.LINK.coversValue(value, 0, value.length);
+  }
+
   /** Whether {@code field} is a label whose content {@code text} is a sensitive name. */
   public boolean isSensitiveLabel(String field, String text) {
     return tokenizer != null

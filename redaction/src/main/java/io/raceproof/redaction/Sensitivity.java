@@ -81,10 +81,13 @@ enum Sensitivity {
           length >= MIN_RANDOM_LENGTH
               && Ascii.findAny(text, start, end, " :") == end
               && (mixedCase
-                  || (length >= MIN_SINGLE_CASE_RANDOM_LENGTH
-                      && digitCount > 0
+                  || (digitCount > 0
                       && letterCount > 0
-                      && digitCount + letterCount == length));
+                      && digitCount + letterCount == length
+                      && (length >= MIN_SINGLE_CASE_RANDOM_LENGTH
+                          || (upperCount > 0
+                              && upperCount < letterCount
+                              && hasScatteredDigits(text, start, end)))));
       case CARD -> CardNumbers.isCardNumber(Shapes.removePunctuation(text, start, end));
       case IDENTIFIER ->
           digitCount >= 5
@@ -107,6 +110,15 @@ enum Sensitivity {
       case SECRET -> letterCount > 0 || digitCount >= 4;
       default -> true;
     };
+  }
+
+  /** Whether letters follow digits at least twice, as in a random string and in few names. */
+  private static boolean hasScatteredDigits(byte[] text, int start, int end) {
+    int runCount = 0;
+    for (int index = start + 1; index < end; index++) {
+      runCount += Ascii.isDigit(text[index - 1]) && !Ascii.isDigit(text[index]) ? 1 : 0;
+    }
+    return runCount >= 2;
   }
 
   private static boolean isDecimal(byte[] text, int start, int end, int digitCount) {

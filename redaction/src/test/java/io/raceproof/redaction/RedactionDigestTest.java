@@ -8,6 +8,6 @@ class RedactionDigestTest {
   /** An optimization must keep this digest. A deliberate change to a rule updates it. */
   @Test
   void generatedRequestsKeepTheirRedaction() {
-    assertThat(RedactionDigest.computeDigest(0, 20_000)).isEqualTo(3733640794L);
+    assertThat(RedactionDigest.computeDigest(0, 20_000)).isEqualTo(2659977814L);
   }
 }

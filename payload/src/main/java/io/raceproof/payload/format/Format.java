@@ -37,13 +37,23 @@ public enum Format {
     if (format != null) {
       return format;
     } else if (text[start] == '"' && text[end - 1] == '"') {
-      return JSON;
+      return startsWithQuotedName(text, start, end) ? null : JSON;
     } else if (Base64Format.isWrappedDocument(text, start, end)) {
       return BASE64;
     } else if (HexadecimalFormat.isWrappedDocument(text, start, end)) {
       return HEXADECIMAL;
     }
     return FormFormat.isForm(text, start, end) ? FORM : null;
+  }
+
+  /** An hstore, {@code "pin"=>"1234"}, starts and ends like a JSON string. */
+  private static boolean startsWithQuotedName(byte[] text, int start, int end) {
+    int quoteIndex = PackedBytes.findEither(text, start + 1, end, '"', '\\');
+    while (quoteIndex < end - 2 && text[quoteIndex] != '"') {
+      quoteIndex = PackedBytes.findEither(text, quoteIndex + 2, end, '"', '\\');
+    }
+    int index = Ascii.skipWhitespace(text, quoteIndex + 1, end);
+    return index < end && (text[index] == '=' || text[index] == ':');
   }
 
   static @Nullable Format detectByPrefix(byte[] text, int start, int end) {

@@ -186,9 +186,15 @@ public final class MongoRedaction {
 
   /** A {@code name} covers all values of the message, including its ids. */
   private Document redactMessage(Document message, String name, IdRedaction ids) {
+    ArrayFilterRedaction filters = new ArrayFilterRedaction(redactor, message);
     return DataParts.mapData(
         message,
-        part -> redactPart(redactor, name.isEmpty() ? ids.redactIds(part) : part, name),
+        part ->
+            name.isEmpty()
+                ? filters
+                    .redactPart(part)
+                    .orElseGet(() -> redactPart(redactor, ids.redactIds(part), name))
+                : redactPart(redactor, part, name),
         syntax -> {});
   }
 

@@ -85,6 +85,27 @@ record KeyNames(Redactor redactor) {
     return owner || redactor.isGenericField(fieldName) ? keyName : field;
   }
 
+  /**
+   * Returns the key's name if {@code field} is itself a secret, as in {@code HGET api_keys X}. A
+   * field of {@code api_key:7} that has no digit is an attribute in camel case.
+   */
+  @Nullable Bytes findSecretFieldName(Bytes key, Bytes field) {
+    if (field.length() < MIN_SECRET_LENGTH) {
+      return null;
+    }
+    String text = CodecStrings.decodeName(field);
+    if (!Redactor.isRandomString(Bytes.ofUtf8(text).unwrap())) {
+      return null;
+    }
+    Bytes name = findName(key, Role.STRING, field);
+    String[] segments = splitSegments(key);
+    return name != null
+            && redactor.namesTokens(name.toUtf8())
+            && (!isId(segments[segments.length - 1]) || text.chars().anyMatch(Character::isDigit))
+        ? name
+        : null;
+  }
+
   /** Returns the first segment of {@code otp:7}, and the last of {@code user:7:pin}. */
   private static @Nullable String findOuterName(String[] segments) {
     String last = segments[segments.length - 1];

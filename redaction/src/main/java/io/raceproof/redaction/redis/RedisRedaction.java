@@ -176,9 +176,15 @@ public final class RedisRedaction {
         && argument.toUtf8().chars().anyMatch(Character::isLetter);
   }
 
-  /** Returns the name that a key gives to the argument at {@code index}, if that is its value. */
+  /**
+   * Returns the name that a key gives to the argument at {@code index}, if that is its value, a
+   * member or a secret field.
+   */
   private @Nullable Bytes findKeyName(RedisCommand command, int index) {
     Bytes value = command.getArgument(index);
+    if (index > 0 && (command.name().startsWith("H") || FIELD_READS.contains(command.name()))) {
+      return keyNames.findSecretFieldName(command.getArgument(0), value);
+    }
     int keyIndex =
         switch (command.name()) {
           case "SET", "SETNX", "GETSET", "APPEND" -> index == 1 ? 0 : -1;
@@ -279,10 +285,26 @@ public final class RedisRedaction {
       return redactHashValue(key, null, command.getArgument(1), reply);
     } else if (command.name().equals("HVALS")) {
       return redactMembers(value -> keyNames.findName(key, Role.MEMBER, value), reply);
+    } else if (readsOnlyFields(command)) {
+      return redactFields(key, reply);
     } else if (RedisScripts.isScript(command)) {
       return redactScriptReply(command, reply);
     }
     return command.name().startsWith("H") ? redactHash(key, reply) : redactValue(reply);
+  }
+
+  private static boolean readsOnlyFields(RedisCommand command) {
+    int argumentCount = command.arguments().size();
+    return switch (command.name()) {
+      case "HKEYS" -> true;
+      case "HRANDFIELD" -> argumentCount < 3;
+      case "HSCAN" -> argumentCount % 2 == 1;
+      default -> false;
+    };
+  }
+
+  private RedisValue redactFields(Bytes key, RedisValue reply) {
+    return redactMembers(field -> keyNames.findSecretFieldName(key, field), reply);
   }
 
   /** Whether {@code name} may be that of a command on a list or a set, blocking or not. */
@@ -362,7 +384,7 @@ public final class RedisRedaction {
 
   private RedisValue redactHash(Bytes key, RedisValue reply) {
     if (!(reply instanceof RedisValue.Array array)) {
-      return redactValue(reply);
+      return redactFields(key, reply);
     }
     Bytes label = findReplyLabel(array);
     return mapElements(

@@ -5,6 +5,7 @@ import static io.raceproof.redaction.sql.TemplateNode.getNode;
 import static io.raceproof.redaction.sql.TemplateNode.splitNodes;
 
 import io.raceproof.redaction.sql.TemplateNode.Kind;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -28,7 +30,7 @@ final class ColumnLineage {
   static final Set<String> COMPARISONS =
       splitWords(
           "= := => <> != < <= > >= <=> ~ !~ ~~ @@ @> <@ && % <-> like ilike rlike regexp similar in"
-              + " between is against");
+              + " between is against of");
 
   private static final Set<String> BRANCH_SEPARATORS = splitWords("union intersect except ;");
   private static final Set<String> LIST_STARTS = splitWords("select returning");
@@ -44,8 +46,20 @@ final class ColumnLineage {
   private static final Pattern PATH_FUNCTION =
       Pattern.compile("jsonb?_(?:extract|value|query|path_query)\\w*|current_setting");
 
+  /** Marks a source that is a slot, and precedes its index. Such sources stay inside this class. */
+  private static final String SLOT_PREFIX = "\0";
+
+  private static final Set<String> FROM_STARTS = splitWords("from join straight_join using");
+  private static final Set<String> FROM_ENDS =
+      splitWords("select where group having window order limit offset set returning values into");
+
+  /** The words in a FROM clause that may precede a group, and are no function or alias. */
+  private static final Set<String> FROM_KEYWORDS =
+      splitWords("as on using join straight_join lateral only partition with");
+
   private final IntFunction<String> slotTexts;
   private final Predicate<String> filter;
+  private final Function<String, SchemaNames> catalog;
   private final List<TemplateNode> nodes;
   private final List<Item> outputs;
   private final Set<String> relationNames = new HashSet<>();
@@ -64,7 +78,12 @@ final class ColumnLineage {
   }
 
   /** Only names that {@code filter} accepts count as sources. */
-  ColumnLineage(String template, IntFunction<String> slotTexts, Predicate<String> filter) {
+  ColumnLineage(
+      String template,
+      IntFunction<String> slotTexts,
+      Predicate<String> filter,
+      Function<String, SchemaNames> catalog) {
+    this.catalog = catalog;
     this.slotTexts = slotTexts;
     this.filter = filter;
     nodes = TemplateNode.parseTemplate(template);
@@ -81,6 +100,24 @@ final class ColumnLineage {
 
   /** Returns the sources of the result column at {@code index} of {@code labels}. */
   Set<String> findOutputSources(List<String> labels, int index) {
+    return removeSlots(traceOutput(labels, index));
+  }
+
+  private static Set<String> removeSlots(Set<String> sources) {
+    Set<String> names = new LinkedHashSet<>(sources);
+    names.removeIf(source -> source.startsWith(SLOT_PREFIX));
+    return names;
+  }
+
+  /** Returns the indexes of the slots for which the word at {@code index} is an alias. */
+  List<Integer> listAliasedSlots(List<TemplateNode> expression, int index) {
+    return traceWord(expression, index).stream()
+        .filter(source -> source.startsWith(SLOT_PREFIX))
+        .map(source -> Integer.valueOf(source.substring(SLOT_PREFIX.length())))
+        .toList();
+  }
+
+  private Set<String> traceOutput(List<String> labels, int index) {
     int firstStar = 0;
     while (firstStar <= index && firstStar < outputs.size() && !outputs.get(firstStar).isStar()) {
       firstStar++;
@@ -112,6 +149,10 @@ final class ColumnLineage {
 
   /** Returns the sources of the value of {@code expression}. Those of a condition do not count. */
   Set<String> findSources(List<TemplateNode> expression) {
+    return removeSlots(traceExpression(expression));
+  }
+
+  private Set<String> traceExpression(List<TemplateNode> expression) {
     Set<String> sources = new LinkedHashSet<>();
     int operatorIndex = findIndex(expression, 0, COMPARISONS);
     if (operatorIndex < expression.size()
@@ -124,7 +165,7 @@ final class ColumnLineage {
       TemplateNode node = expression.get(index);
       TemplateNode previous = getNode(expression, index - 1);
       if (node.kind() == Kind.WORD) {
-        addWordSources(expression, index, sources);
+        sources.addAll(traceWord(expression, index));
       } else if (node.kind() == Kind.GROUP && !OPAQUE_PREFIXES.contains(previous.syntax())) {
         addGroupSources(previous.getIdentifier(), node, sources);
       } else if (node.kind() == Kind.SLOT && PATH_OPERATORS.contains(previous.syntax())) {
@@ -135,6 +176,8 @@ final class ColumnLineage {
           }
           path.setLength(0);
         }
+      } else if (node.kind() == Kind.SLOT) {
+        sources.add(SLOT_PREFIX + node.slotIndex());
       }
     }
     return sources;
@@ -159,18 +202,19 @@ final class ColumnLineage {
   }
 
   private void addSource(String name, Set<String> sources) {
-    if (filter.test(name)) {
+    if (!name.startsWith(SLOT_PREFIX) && filter.test(name)) {
       sources.add(name);
     }
   }
 
-  private void addWordSources(List<TemplateNode> expression, int index, Set<String> sources) {
+  private Set<String> traceWord(List<TemplateNode> expression, int index) {
+    Set<String> sources = new LinkedHashSet<>();
     String word = expression.get(index).getIdentifier();
     if (getNode(expression, index + 1).hasSyntax(".")) {
       if (getNode(expression, index + 2).hasSyntax("*")) {
         sources.add(WHOLE_ROW);
       }
-      return;
+      return sources;
     }
     boolean qualified = getNode(expression, index - 1).hasSyntax(".");
     addSource(expression.get(index).text(), sources);
@@ -179,6 +223,7 @@ final class ColumnLineage {
     if (!qualified && relationNames.contains(word)) {
       sources.add(WHOLE_ROW);
     }
+    return sources;
   }
 
   private Set<String> findAliasSources(String relation, String column) {
@@ -194,10 +239,10 @@ final class ColumnLineage {
       for (List<TemplateNode> branch : splitNodes(children, Set.of("when"))) {
         splitNodes(branch, Set.of("then", "else")).stream()
             .skip(1)
-            .forEach(result -> sources.addAll(findSources(result)));
+            .forEach(result -> sources.addAll(traceExpression(result)));
       }
     } else {
-      group.listElements().forEach(element -> sources.addAll(findSources(element)));
+      group.listElements().forEach(element -> sources.addAll(traceExpression(element)));
       if (PATH_FUNCTION.matcher(function).matches()) {
         sources.addAll(findPathSources(children));
       }
@@ -228,7 +273,7 @@ final class ColumnLineage {
         if (aligned) {
           merged.get(index).sources.addAll(sources);
         } else if (!sources.isEmpty()) {
-          unresolvedSources.addAll(sources);
+          unresolvedSources.addAll(removeSlots(sources));
           merged.forEach(item -> item.sources.addAll(sources));
         }
       }
@@ -240,11 +285,29 @@ final class ColumnLineage {
     return items.stream().map(Item::isStar).toList();
   }
 
+  private List<Item> resolveRows(List<TemplateNode> rows) {
+    List<Item> items = new ArrayList<>();
+    for (TemplateNode row : rows) {
+      List<List<TemplateNode>> cells = row.kind() == Kind.GROUP ? row.listElements() : List.of();
+      for (int index = 0; index < cells.size(); index++) {
+        if (index == items.size()) {
+          items.add(new Item("column" + (index + 1), new LinkedHashSet<>()));
+        }
+        items.get(index).sources.addAll(traceExpression(cells.get(index)));
+      }
+    }
+    return items;
+  }
+
   private List<Item> resolveBranch(List<TemplateNode> branch) {
+    if (getNode(branch, 0).hasSyntax("values")) {
+      return resolveRows(branch);
+    }
     int start = findIndex(branch, 0, Set.of("returning"));
     start = start < branch.size() ? start : findIndex(branch, 0, LIST_STARTS);
     int end = findIndex(branch, start, LIST_ENDS);
     List<Item> parenthesized = List.of();
+    boolean inFromClause = false;
     for (int index = 0; index < branch.size(); index++) {
       if (index > start && index < end) {
         continue;
@@ -252,6 +315,10 @@ final class ColumnLineage {
       TemplateNode node = branch.get(index);
       String prefix = getNode(branch, index - 1).syntax();
       boolean relation = RELATION_PREFIXES.contains(prefix);
+      inFromClause = FROM_STARTS.contains(prefix) || (inFromClause && !FROM_ENDS.contains(prefix));
+      if (inFromClause && relation && !prefix.equals("as") && isName(node)) {
+        addNamedRelation(branch, index);
+      }
       if (node.kind() == Kind.GROUP && relation) {
         addRelation(branch, index);
       } else if (node.kind() == Kind.GROUP && start == branch.size() && parenthesized.isEmpty()) {
@@ -269,6 +336,72 @@ final class ColumnLineage {
             .toList();
   }
 
+  private static boolean isName(TemplateNode node) {
+    return node.kind() == Kind.WORD
+        && !FROM_KEYWORDS.contains(node.syntax())
+        && !FROM_ENDS.contains(node.syntax());
+  }
+
+  /** Reads {@code table AS alias (columns)} or {@code function (arguments) AS alias (columns)}. */
+  private void addNamedRelation(List<TemplateNode> branch, int start) {
+    int nameIndex = getNode(branch, start + 1).hasSyntax(".") ? start + 2 : start;
+    String name = getNode(branch, nameIndex).getIdentifier();
+    TemplateNode arguments = getNode(branch, nameIndex + 1);
+    int aliasIndex = nameIndex + (arguments.kind() == Kind.GROUP ? 2 : 1);
+    while (Set.of("with", "ordinality", "as").contains(getNode(branch, aliasIndex).syntax())) {
+      aliasIndex++;
+    }
+    boolean aliased = isName(getNode(branch, aliasIndex));
+    String alias = aliased ? branch.get(aliasIndex).getIdentifier() : name;
+    List<String> columns = aliased ? listColumns(getNode(branch, aliasIndex + 1)) : List.of();
+    if (arguments.kind() == Kind.GROUP) {
+      addTableFunction(name, arguments, alias, columns);
+    } else if (!columns.isEmpty()) {
+      String schema = nameIndex == start ? "" : branch.get(start).getIdentifier();
+      Map<Integer, String> names = catalog.apply(schema).columnsByTable().get(name);
+      for (int index = 0; index < columns.size(); index++) {
+        Set<String> sources = new LinkedHashSet<>();
+        addSource(
+            names == null ? SqlRedaction.SECRET_NAME : names.getOrDefault(index, ""), sources);
+        addAlias(alias, columns.get(index), sources);
+      }
+    }
+  }
+
+  /** Each column of a table function may hold any of its arguments. */
+  private void addTableFunction(
+      String function, TemplateNode arguments, String alias, List<String> columnList) {
+    Set<String> sources = new LinkedHashSet<>();
+    addGroupSources(function, arguments, sources);
+    List<String> columns = new ArrayList<>(columnList.isEmpty() ? List.of(alias) : columnList);
+    if (columnList.isEmpty() && function.startsWith("json")) {
+      columns.add("value");
+    }
+    List<TemplateNode> children = arguments.children();
+    int columnsIndex = findIndex(children, 0, Set.of("columns"));
+    if (columnsIndex < children.size()) {
+      // JSON_TABLE has the path of its rows, and then each column with a path of its own.
+      sources.addAll(findPathSources(children.subList(0, columnsIndex)));
+      for (List<TemplateNode> column : getNode(children, columnsIndex + 1).listElements()) {
+        addAlias(alias, getNode(column, 0).getIdentifier(), findPathSources(column));
+      }
+      columns.addAll(listColumns(getNode(children, columnsIndex + 1)));
+    }
+    // Of several arguments, most are options, such as a delimiter or a path.
+    Set<String> values = arguments.listElements().size() == 1 ? sources : removeSlots(sources);
+    if (!values.isEmpty()) {
+      columns.forEach(column -> addAlias(alias, column, values));
+    }
+  }
+
+  private static List<String> listColumns(TemplateNode columnList) {
+    return columnList.kind() == Kind.GROUP
+        ? columnList.listElements().stream()
+            .map(column -> getNode(column, 0).getIdentifier())
+            .toList()
+        : List.of();
+  }
+
   /** Reads {@code name (columns) AS (query)} or {@code (query) AS name (columns)}. */
   private void addRelation(List<TemplateNode> branch, int queryIndex) {
     int nameIndex = queryIndex - 1;
@@ -281,23 +414,18 @@ final class ColumnLineage {
       nameIndex--;
     }
     String name = getNode(branch, nameIndex).getIdentifier();
-    TemplateNode columnList = getNode(branch, nameIndex + 1);
-    List<List<TemplateNode>> columns =
-        columnList.kind() == Kind.GROUP ? columnList.listElements() : List.of();
+    List<String> columns = listColumns(getNode(branch, nameIndex + 1));
     List<Item> items = resolveQuery(branch.get(queryIndex).children());
     relationNames.add(name);
     if (!columns.isEmpty() && hasStar(items)) {
       // The list renames columns that the statement does not name.
-      columns.forEach(
-          column ->
-              addAlias(name, getNode(column, 0).getIdentifier(), Set.of(SqlRedaction.SECRET_NAME)));
+      columns.forEach(column -> addAlias(name, column, Set.of(SqlRedaction.SECRET_NAME)));
     }
     for (int index = 0; index < items.size(); index++) {
       Item item = items.get(index);
-      String label =
-          index < columns.size() ? getNode(columns.get(index), 0).getIdentifier() : item.label;
+      String label = index < columns.size() ? columns.get(index) : item.label;
       if (label.isEmpty()) {
-        unresolvedSources.addAll(item.sources);
+        unresolvedSources.addAll(removeSlots(item.sources));
       } else {
         addAlias(name, label, item.sources);
       }
@@ -318,12 +446,12 @@ final class ColumnLineage {
     } else if (item.size() == 1
         || Set.of(".", "distinct", "all").contains(previous.syntax())
         || getNode(item, item.size() - 3).hasSyntax("on")) {
-      return new Item(last.getIdentifier(), findSources(item));
+      return new Item(last.getIdentifier(), traceExpression(item));
     } else if (last.kind() != Kind.WORD
         || (previous.kind() == Kind.SYMBOL && !previous.hasSyntax("]"))) {
-      return new Item("", findSources(item));
+      return new Item("", traceExpression(item));
     }
-    Set<String> sources = findSources(item.subList(0, item.size() - 1));
+    Set<String> sources = traceExpression(item.subList(0, item.size() - 1));
     addSource(last.text(), sources);
     return new Item(last.getIdentifier(), sources);
   }

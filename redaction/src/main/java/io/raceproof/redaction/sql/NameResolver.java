@@ -21,9 +21,14 @@ final class NameResolver {
   private static final Pattern CLAUSE_BOUNDARY = Pattern.compile("(?i)\\b(?:from|where|and|or)\\b");
   private static final Pattern WORD_SEPARATOR = Pattern.compile("\\W+");
 
-  /** Syntax under which the model's column may be an alias, or a document with named parts. */
+  /**
+   * Syntax under which the model's column may be an alias or a document with named parts, or a slot
+   * may be a cipher's key. The last alternative is a table function or a table with a column list.
+   */
   private static final Pattern INDIRECT_NAME =
-      Pattern.compile("(?i).select\\b|returning|json|hstore|[-#]>|\\[");
+      Pattern.compile(
+          "(?i).select\\b|returning|json|hstore|crypt|hmac|[-#]>|\\["
+              + "|(?:\\b(?:from|join|lateral|using)|,) ?[\\w.\"`]++(?: as\\b)?+(?: (?!where\\b|on\\b)[\\w\"]++)?+ ?\\(");
 
   private static final Pattern INSERT = Pattern.compile("(?i)\\binsert\\b");
   private static final Pattern WRITE = Pattern.compile("(?i)\\b(?:insert|merge|replace|set)\\b");
@@ -130,7 +135,8 @@ final class NameResolver {
           dependentOnData = true;
           return slotIndex < statement.values().size() ? statement.getValue(slotIndex).text() : "";
         },
-        name -> isRelevantName(name) || mapNames.contains(name));
+        name -> isRelevantName(name) || mapNames.contains(name),
+        catalog);
   }
 
   private boolean isRelevantName(String name) {

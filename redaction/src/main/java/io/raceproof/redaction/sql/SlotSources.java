@@ -11,8 +11,8 @@ import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
- * Names each slot by the other side of its comparison or assignment, and by the JSON key or path
- * that precedes it.
+ * Names each slot by the other side of its comparison or assignment, also through an alias, and by
+ * the JSON key or path that goes with it.
  */
 final class SlotSources {
   private static final Set<String> TERM_SEPARATORS =
@@ -34,7 +34,12 @@ final class SlotSources {
   private static final Set<String> COMPARISON_FUNCTIONS =
       splitWords(
           "locate instr strpos charindex starts_with strcmp find_in_set nullif regexp_like"
-              + " regexp_instr regexp_match similarity word_similarity levenshtein difference");
+              + " regexp_instr regexp_match similarity word_similarity levenshtein difference"
+              + " json_contains json_overlaps jsonb_contains jsonb_exists array_position array_positions");
+
+  /** The functions whose second argument is a key. */
+  private static final Pattern CIPHER_FUNCTION =
+      Pattern.compile("(?:(?:pgp_sym|pgp_pub|aes|des)_)?(?:en|de)crypt(?:_bytea|_iv)?|hmac");
 
   private static final Pattern PAIR_FUNCTION =
       Pattern.compile("jsonb?_(?:build_)?object|hstore|set_config");
@@ -128,6 +133,12 @@ final class SlotSources {
           && node.slotIndex() < slotNames.size()
           && !OPTION_PREFIXES.contains(previous.syntax())) {
         slotNames.get(node.slotIndex()).addAll(names);
+      } else if (node.kind() == Kind.WORD && !names.isEmpty()) {
+        for (int slotIndex : lineage.listAliasedSlots(expression, index)) {
+          if (slotIndex < slotNames.size()) {
+            slotNames.get(slotIndex).addAll(names);
+          }
+        }
       }
     }
   }
@@ -149,7 +160,30 @@ final class SlotSources {
         argumentNames = new LinkedHashSet<>(lineage.findSources(arguments.get(1 - index)));
         argumentNames.addAll(names);
       }
+      Set<String> ownNames = findArgumentNames(function, arguments, index);
+      if (!ownNames.isEmpty()) {
+        argumentNames = new LinkedHashSet<>(argumentNames);
+        argumentNames.addAll(ownNames);
+      }
       visitTerms(arguments.get(index), argumentNames, Set.of());
     }
+  }
+
+  /** Names a cipher's key, and a value that a function searches for at the paths that follow it. */
+  private Set<String> findArgumentNames(
+      String function, List<List<TemplateNode>> arguments, int index) {
+    if (CIPHER_FUNCTION.matcher(function).matches()) {
+      boolean key = index == 1 || (index == 2 && function.startsWith("pgp_pub_decrypt"));
+      return key ? Set.of(SqlRedaction.SECRET_NAME) : Set.of();
+    }
+    Set<String> names = new LinkedHashSet<>();
+    if ((index == 1 && function.equals("json_contains"))
+        || (index == 2 && function.equals("json_search"))) {
+      names.addAll(lineage.findSources(arguments.get(0)));
+      arguments
+          .subList(index + 1, arguments.size())
+          .forEach(path -> names.addAll(lineage.findPathSources(path)));
+    }
+    return names;
   }
 }

@@ -37,6 +37,9 @@ class MongoRedactionTest {
       {'update':'c','updates':[{'q':{'_id':1},'u':{'$set':{'cards.$.pin':482913}}}]} | {'n':1}
       {'findAndModify':'c','query':{'_id':1},'update':{'$setOnInsert':{'secret':'Tr0ub4dor'}}} | {'n':0,'documents':[]}
       {'insert':'c','documents':[{'_id':1}]} | {'n':0,'writeErrors':[{'index':0,'code':11000,'keyValue':{'pin':482913}}]}
+      {'update':'c','updates':[{'q':{'_id':1},'u':{'$unset':{'api_keys.$[old]':''}},'arrayFilters':[{'old':'Tr0ub4dor'}]}]} | {'n':1}
+      {'findAndModify':'c','query':{'_id':1},'update':{'$set':{'backupCodes.$[c].used':true}},'arrayFilters':[{'$or':[{'c.value':{'$in':[482913]}}]}]} | {'n':0,'documents':[]}
+      {'update':'c','updates':[{'q':{'_id':1},'u':{'$set':{'tokens.$[t]':'Hk3Jd8sLp2Qw9Tr0ub4dor'}},'arrayFilters':[{'t':''}]}]} | {'n':1}
       {'distinct':'c','key':'pin'} | {'values':[482913]}
       {'find':'c','filter':{'_id':'smtp_password'},'projection':{'_id':0}} | {'documents':[{'value':'Tr0ub4dor'}]}
       {'find':'c','filter':{}} | {'documents':[{'_id':'smtp_password','value':'Tr0ub4dor'}]}
@@ -110,6 +113,21 @@ class MongoRedactionTest {
     assertThat(redacted.request().getDocument("filter").getText("_id"))
         .isNotEqualTo("Hk3Jd8sLp2Qw9Tr0ub4dor")
         .isEqualTo(redacted.reply().listDocuments("documents").get(0).getText("_id"));
+  }
+
+  @Test
+  void arrayFilterKeepsItsIdentifiersAndGetsTheTokenOfTheArray() {
+    String request =
+        "{'update':'c','updates':[{'q':{'_id':1},'u':{'$set':{'api_keys.$[k].uses':1,'tags.$[t]':'a'}},"
+            + "'arrayFilters':[{'k.value':'%s','k.state':'active'},{'t':'blue'}]}]}";
+    String token =
+        redactCommand("{'find':'c','filter':{'api_keys':'Tr0ub4dor'}}", "{'documents':[]}")
+            .request()
+            .getDocument("filter")
+            .getText("api_keys");
+
+    assertThat(redactCommand(request.formatted("Tr0ub4dor"), "{'n':1}").request())
+        .isEqualTo(parseDocument(request.formatted(token)));
   }
 
   @Test

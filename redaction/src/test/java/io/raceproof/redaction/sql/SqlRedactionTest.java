@@ -14,6 +14,7 @@ import io.raceproof.stores.sql.model.StatementCache;
 import io.raceproof.stores.sql.model.StatementModel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -61,6 +62,18 @@ class SqlRedactionTest {
         "select id from t where attributes_key = 'last_name' and lower(attributes) like lower('Xq7Lm2Vt')",
         "select id from users where locate('Xq7Lm2Vt', last_name) > 0 and instr(plan, 'gold') > 0",
         "select id from users where starts_with(lower(last_name), 'Xq7Lm2Vt')",
+        "with input as (select 'Xq7Lm2Vt' as x, 'gold' as y) select id from users, input where api_key = input.x and plan = y",
+        "with a(x, y) as (values ('Xq7Lm2Vt', 'gold')), b as (select x z from a) select id from users where last_name in (select z from b)",
+        "select id from users, (select 'gold' y, lower('Xq7Lm2Vt') x) d where d.x = last_name",
+        "select id from users, unnest(api_keys) k where k = 'Xq7Lm2Vt' and plan = 'gold'",
+        "update users set note = pgp_sym_encrypt('gold', 'Xq7Lm2Vt', 'cipher-algo=aes256') where id = 1",
+        "insert into users (id, note) values (1, aes_encrypt('gold', unhex('Xq7Lm2Vt')))",
+        "select pgp_sym_decrypt(note, 'Xq7Lm2Vt') from users where plan = 'gold'",
+        "select id from users where note = hmac('gold', 'Xq7Lm2Vt', 'sha256')",
+        "select id from users where json_contains(doc, json_quote('Xq7Lm2Vt'), '$.api_key') and json_contains(doc, json_quote('gold'), '$.plan')",
+        "select id from users where json_search(doc, 'one', 'Xq7Lm2Vt', null, '$.api_key') is not null",
+        "select id from users where json_contains(doc->'$.api_keys', json_quote('Xq7Lm2Vt'))",
+        "select id from users where 'Xq7Lm2Vt' member of (doc->'$.api_keys')",
         "create user 'ann'@'localhost' identified by 'Xq7Lm2Vt'"
       })
   void redactsOnlyTheNamedSlot(String sql) {
@@ -94,11 +107,37 @@ class SqlRedactionTest {
       select s.value as v1 from settings s where s.name = 'smtp_password'; v1; Xq7Lm2Vt
       select name, value from settings where name in ('theme', 'smtp_password'); name value; theme dark
       select (select plan from users where password is null), (select count(password) from users) n; plan n; gold 12000
+      select plan, k from users, unnest(api_keys) k; plan k; gold Xq7Lm2Vt
+      select * from users u join lateral unnest(u.api_keys) with ordinality as k(v, n) on true; plan v; gold Xq7Lm2Vt
+      select plan, value from users, jsonb_array_elements_text(doc->'api_keys'); plan value; gold Xq7Lm2Vt
+      select plan, j.k from users, json_table(doc, '$.api_keys[*]' columns (k text path '$')) j; plan k; gold Xq7Lm2Vt
+      select plan, k from users, unnest(tags) k where password is null; plan k; gold blue
+      select value from users order by id, lower(password) desc; value; gold
+      select c from users as u(a, b, c); c; Xq7Lm2Vt
+      select u.c from app.users u (a, b, c); c; Xq7Lm2Vt
+      select plan from users where (plan is null); plan; gold
+      select settings from users; settings; "password"=>"Xq7Lm2Vt"
+      select settings from users; settings; "a\\"b"=>"gold","password"=>"Xq7Lm2Vt","plan"=>"gold"
+      select settings from users; settings; "plan"=>"gold","password"=>"Xq7Lm2Vt","secret"=>NULL
       select distinct on (last_name) lower(plan) from users; lower; gold
       """)
   void redactsOnlyTheNamedCell(String sql, String labels, String cells) {
     assertThat(redactExecution(sql, createResult(labels, cells)).result())
         .isEqualTo(createResult(labels, cells.replace(SECRET, TOKEN)));
+  }
+
+  @Test
+  void namesARenamedColumnByItsIndexInTheCatalog() {
+    SchemaNames names = new SchemaNames(Map.of("users", Map.of(2, "password")), Map.of());
+    SqlStatement statement = parseStatement("select b, c from users u(a, b, c) where a = 7101");
+    StatementModel model = MODELS.getModel(statement.template()).join();
+
+    Execution redacted =
+        new SqlRedaction(createRedactor(), schema -> names)
+            .redactExecution(new Execution(statement, model, createResult("b c", "ann " + SECRET)));
+
+    assertThat(redacted.statement()).isEqualTo(statement);
+    assertThat(redacted.result()).isEqualTo(createResult("b c", "ann " + TOKEN));
   }
 
   @Test
