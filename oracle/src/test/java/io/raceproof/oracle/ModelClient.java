@@ -270,6 +270,28 @@ final class ModelClient {
             }));
   }
 
+  /** Sets {@code name} and adds 1 to {@code counterName} in one statement. */
+  void setAndIncrement(String name, Object value, String counterName) {
+    execute(
+        name,
+        "SET " + value,
+        () -> {
+          store.putValue(counterName, Long.toString(parseNumber(store.getValue(counterName)) + 1));
+          return write(name, value, AccessType.WRITE, "OK");
+        },
+        Access.of(ModelStore.toResource(counterName), AccessType.INCREMENT));
+  }
+
+  /** Reads {@code name} by a query that also reads {@code predicateKey}. */
+  long selectNumber(String name, String predicateKey) {
+    return parseNumber(
+        execute(
+            name,
+            "SELECT",
+            () -> new Result(AccessType.READ, store.getValue(name)),
+            Access.of(ModelStore.toResource(predicateKey), AccessType.READ)));
+  }
+
   boolean compareAndSet(String name, Object expected, Object value) {
     return "1"
         .equals(
@@ -393,7 +415,8 @@ final class ModelClient {
     return new Result(type, reply);
   }
 
-  private String execute(String name, String command, Supplier<Result> action) {
+  private String execute(
+      String name, String command, Supplier<Result> action, Access... otherAccesses) {
     String suffix = replyIndex > sectionStartIndex ? CONTINUATION_SUFFIX : "";
     return replayOrRun(
         () -> {
@@ -408,12 +431,17 @@ final class ModelClient {
                   Bytes.ofUtf8(name + " " + command + suffix),
                   Bytes.ofUtf8(String.valueOf(result.reply)),
                   Completion.REPLIED),
-              List.of(
-                  new Access(
-                      resource,
-                      result.type,
-                      before,
-                      command.startsWith("EVAL") ? ValueSummary.UNKNOWN : summarizeValue(name))),
+              Stream.concat(
+                      Stream.of(
+                          new Access(
+                              resource,
+                              result.type,
+                              before,
+                              command.startsWith("EVAL")
+                                  ? ValueSummary.UNKNOWN
+                                  : summarizeValue(name))),
+                      Stream.of(otherAccesses))
+                  .toList(),
               RunStep.Execution.LIVE);
           return result.reply;
         });

@@ -37,12 +37,14 @@ public final class Inputs {
   private static final Pattern DIGIT = Pattern.compile("[0-9]");
   private static final Pattern LETTER = Pattern.compile("[a-z]");
 
+  private final Observation seed;
   private final Observation suspect;
   private final Set<String> pathParameters;
   private final Set<String> argumentWords;
   private final Set<String> ids = new HashSet<>();
 
   Inputs(Context context, Observation seed, Observation suspect) {
+    this.seed = seed;
     this.suspect = suspect;
     pathParameters = Tokens.collectWords(context.laboratory().findPathParameters().stream());
     List<Event> roots =
@@ -164,6 +166,32 @@ public final class Inputs {
         && (!collectIds(cell.resource()).isEmpty()
             || Tokens.streamWords(cell.path() + " " + Objects.toString(cell.element(), ""))
                 .anyMatch(ids::contains));
+  }
+
+  /**
+   * Whether a query finds the row of {@code cell} by a request's argument in another column than
+   * its key. That step also accesses a predicate, which names the column and its value.
+   */
+  public boolean isSelectedByArgument(Cell cell) {
+    List<Set<String>> predicates =
+        suspect
+            .streamAccesses(cell)
+            .map(StepAccess::getEvent)
+            .flatMap(event -> event.accesses().stream())
+            .filter(access -> !access.resource().withoutField().equals(cell.getKey()))
+            .map(access -> Tokens.collectWords(access.resource().key()))
+            .toList();
+    return seed.streamCells()
+        .filter(
+            column -> column.getKey().equals(cell.getKey()) && !column.resource().field().isEmpty())
+        .anyMatch(
+            column -> {
+              Set<String> value = Tokens.collectWords(Objects.toString(seed.getValue(column), ""));
+              Set<String> name = Tokens.collectWords(column.resource().field());
+              return value.stream().anyMatch(argumentWords::contains)
+                  && predicates.stream()
+                      .anyMatch(words -> words.containsAll(name) && words.containsAll(value));
+            });
   }
 
   /** Returns the words in the request of {@code actor} that no other actor's request has. */

@@ -178,7 +178,8 @@ record LostWrite(Comparison comparison, Violation violation) {
    */
   private boolean holdsOwnData(Cell cell, int victim) {
     Observation alone = comparison.getSoloRun(victim);
-    if (!comparison.getInputs().belongsToEntity(cell)
+    if (!(comparison.getInputs().belongsToEntity(cell)
+            || comparison.getInputs().isSelectedByArgument(cell))
         || alone.getBehavior(victim).hasSafeMethod()) {
       return false;
     }

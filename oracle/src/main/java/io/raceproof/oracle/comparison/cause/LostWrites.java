@@ -91,7 +91,7 @@ public record LostWrites(Comparison comparison) {
                                   later.index() > write.index()
                                       && later.isWrite()
                                       && !later.isAddition()
-                                      && later.overlaps(write))
+                                      && overlapsStep(later, write, attempts))
                           .findFirst())
               // An invalidation that first searches for its keys sends no command if the fill is
               // late.
@@ -188,6 +188,13 @@ public record LostWrites(Comparison comparison) {
       }
     }
     return Optional.empty();
+  }
+
+  /** One statement may set a column and increment another, in either order. */
+  private static boolean overlapsStep(
+      StepAccess later, StepAccess write, List<StepAccess> attempts) {
+    return attempts.stream()
+        .anyMatch(part -> part.index() == write.index() && later.overlaps(part));
   }
 
   /**

@@ -130,7 +130,10 @@ public final class MongoClassifier {
     } else {
       addIdentifiers(statement.change().collectStoredValues(), keys);
     }
-    AccessType type = statement.kind().isWrite() ? statement.classifyWrite() : AccessType.READ;
+    AccessType type =
+        statement.kind().isWrite() && !returnsUnchangedDocument(statement)
+            ? statement.classifyWrite()
+            : AccessType.READ;
     if (inserts
         && statement.kind() == Statement.Kind.UPDATE
         && statement.filter().listIds().isEmpty()) {
@@ -149,6 +152,15 @@ public final class MongoClassifier {
               new Resource(store, MongoKeys.formatCollectionKey(collection), ""),
               AccessType.APPEND));
     }
+  }
+
+  /** Whether {@code write} is a get-or-create, with only {@code $setOnInsert}, that has matched. */
+  private static boolean returnsUnchangedDocument(Statement write) {
+    return write.kind() == Statement.Kind.UPDATE
+        && write.returnsContent()
+        && write.result().outcome() == Statement.Outcome.MATCHED
+        && !write.change().changesAnyField()
+        && write.change().listAssignments().isEmpty();
   }
 
   /** Returns whether each document that matches {@code filter} has one of the added keys. */

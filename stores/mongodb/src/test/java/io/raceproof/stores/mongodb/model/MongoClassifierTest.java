@@ -35,6 +35,9 @@ class MongoClassifierTest {
       {'update':'c','updates':[{'q':{'_id':1},'u':{'$push':{'a':{'$each':[1],'$slice':-5}}}}]} | {'n':1} | UPDATE c:_id=1
       {'update':'c','updates':[{'q':{'day':'x'},'u':{'$inc':{'n':1}},'upsert':true}]} | {'n':1,'upserted':[{'index':0,'_id':9}]} | UPDATE c:day=x, UPDATE c:_id=9, APPEND c:*
       {'findAndModify':'c','query':{'status':'new'},'remove':true} | {'n':1,'documents':[{'_id':4}]} | DELETE c:*, DELETE c:_id=4
+      {'findAndModify':'c','query':{'_id':1},'update':{'$setOnInsert':{'n':0}},'upsert':true,'new':true} | {'n':1,'documents':[{'_id':1,'n':7}]} | READ c:_id=1
+      {'findAndModify':'c','query':{'_id':1},'update':{'$setOnInsert':{'n':0}},'upsert':true,'new':true} | {} | UPDATE c:_id=1
+      {'findAndModify':'c','query':{'_id':1},'update':{'$setOnInsert':{'n':0},'$inc':{'uses':1}},'upsert':true} | {'n':1,'documents':[{'_id':1,'n':7}]} | INCREMENT c:_id=1
       {'delete':'c','deletes':[{'q':{'_id':1},'limit':1}]} | {} | DELETE c:_id=1
       """)
   void derivesTheAccessesOfACommand(String request, String reply, String expected) {
