@@ -10,7 +10,7 @@ The table has the bugs that were known at `16e159c7`, and all that were found in
 | No possible fix | A journal entry shows that | 3 |
 | Scope | A [limit](../docs/limits.md) that breaks no promise | 11 |
 
-72 open rows have no failing test, case or command. 24 of those are W rows: gaps in the checks, and single failures that did not recur. Some rows are duplicates, and the README's [known issues](../README.md#known-issues) merge them.
+77 open rows have no failing test, case or command. 24 of those are W rows: gaps in the checks, and single failures that did not recur. Some rows are duplicates, and the README's [known issues](../README.md#known-issues) merge them.
 
 | Ids | Origin |
 |---|---|
@@ -283,7 +283,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | history-7 | One failing webhook receiver costs the others their withdrawal | Fixed | `ReportModelTest`, `finds/history/withdrawal-with-failing-receiver` | [one-flag-for-all-receivers](bugs/one-flag-for-all-receivers.md) |
 | history-8 | A deploy within `max_staleness` cancels a withdrawal | Fixed | `ReportModelTest`, `finds/history/refund-then-deploy` | [one-occurrence-decides-a-report](bugs/one-occurrence-decides-a-report.md) |
 | history-9 | Two withdrawals have one `Raceproof-Delivery` | Fixed | `ReportModelTest`, `finds/history/delete-and-recur` | [one-flag-for-all-receivers](bugs/one-flag-for-all-receivers.md) |
-| history-10 | After two zones' loss, the last one samples at a low load | Fixed | `ZoneTest`, `finds/history/last-zone-samples` | [stall-taken-for-capacity](bugs/stall-taken-for-capacity.md). The case passed three times in a row. It fails on saturated cores, with `pending` races and no gap, because it allows 70 s for four restarts and 20 proofs. In the last such run, the first report came after 39 s, and then one every 3 s |
+| history-10 | After two zones' loss, the last one samples at a low load | Fixed | `ZoneTest`, `finds/history/last-zone-samples` | [stall-taken-for-capacity](bugs/stall-taken-for-capacity.md). The case passed three times in a row. It fails on saturated cores, with `pending` races and no gap, because it allows 70 s for four restarts and 20 proofs. See [the runs](all-finds-on-one-build.md) |
 | operator-1 | A restored controller diverges from the others | Fixed | `RestoreTest`, `finds/operator/restore-after-empty-start`, `finds/operator/rolling-snapshot-restore` | [restore-after-empty-start](bugs/restore-after-empty-start.md) |
 | operator-2 | The same as history-5 | Fixed | `ReportModelTest`, `finds/operator/business-withdrawal` | [one-occurrence-decides-a-report](bugs/one-occurrence-decides-a-report.md) |
 | operator-3 | The same as history-6 | Fixed | `ReportModelTest`, `finds/operator/low-withdrawal` | [one-flag-for-all-receivers](bugs/one-flag-for-all-receivers.md) |

@@ -54,7 +54,7 @@ Another model reviewer, who wrote none of these five changes, checked them.
 | `RedactionDigestTest` | A new digest, after ids inside cookies became secrets | The generator ran with and without `EntryCredentials.addParts`, and gave the new and the old digest. 51 of 340,000 outputs differ, and none in length. In 49, fewer parts of the sample JWT stay in clear. In the other two, its claim is replaced | As strict. The changed outputs all have a JWT as their cookie, so `RedactorTest` alone covers the other signed cookies |
 | `SqlClassifierTest` | Three statements with a subquery had to be unparsed. They and five more must now have both scans | Stricter for those eight. But the parser's count of `SELECT` keywords went with the test, and had protected every other clause | **Restored as a test:** `subqueryIsModeledOrLeavesItsStatementUnparsed` has 20 further clauses, which all pass |
 | `LateConsumerIT` | It waits until production's consumer polls | The former test failed only if the consumer's first poll came over 5 s after the publish, which load decided. Without the wait, it would fail at random on a known bug | Looser, and **not restored**. `WaitingAssemblyTest` (`unknown-consumer`) fails for that bug in every run |
-| Fault test: `DecisionClient` | With `--delay-commands`, any refusal counted as an unacknowledged write | As in the first review. `RevisionClient` also hid the refusals from it | **Restored:** the rule `decisions_are_accepted` rejects status 400 and 413, a 409 without a pending earlier write, and a run without an acknowledged decision. Only writes with a revision during an empty start are exempt |
+| Fault test: `DecisionClient` | With `--delay-commands`, any refusal counted as an unacknowledged write | As in the first review. `RevisionClient` also hid the refusals from it | **Restored:** the rule `decisions_are_accepted` rejects status 400 and 413, a 409 without a pending earlier write, and a run without an acknowledged decision. Only writes with a revision during an empty start are exempt. A run of 60 s with two faults had no violation. The `restores` scenario has not run with the rule |
 
 ## A third review, after `fcc82b30`
 
