@@ -28,6 +28,7 @@ public final class ImplicitAccessApplication {
 
   private void sendRequests() throws IOException, InterruptedException {
     addRoute("/expiries", ImplicitAccessApplication::changeExpiries);
+    addRoute("/invalidations", ImplicitAccessApplication::invalidateKeys);
     addRoute("/scripts", ImplicitAccessApplication::runScripts);
     addRoute("/create", redis -> redis.set("payment:7:a", "paid"));
     addRoute(
@@ -43,6 +44,7 @@ public final class ImplicitAccessApplication {
     server.setExecutor(threads);
     server.start();
     sendRequest("/expiries");
+    sendRequest("/invalidations");
     sendRequest("/scripts");
     sendRequest("/create");
     sendRequest("/check");
@@ -71,6 +73,19 @@ public final class ImplicitAccessApplication {
     redis.get("timed");
     redis.expire("timed", 90);
     redis.persist("persisted");
+  }
+
+  private static void invalidateKeys(Jedis redis) {
+    redis.incr("window");
+    redis.pexpire("window", 2000);
+    redis.pexpire("renewed", 3_600_000);
+    redis.pexpire("invalidated", 2000);
+    redis.get("checked");
+    redis.pexpire("checked", 2000);
+    String loop = "for _, key in ipairs(redis.call('KEYS', %s)) do redis.call('DEL', key) end";
+    redis.eval(loop.formatted("ARGV[1]"), 0, "cache:*");
+    redis.eval(loop.formatted("'cache:*'"));
+    redis.eval(loop.formatted("ARGV[1] .. '*'"), 0, "cache:");
   }
 
   private static void runScripts(Jedis redis) {

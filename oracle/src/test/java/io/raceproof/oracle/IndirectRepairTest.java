@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.oracle.Judgments.State;
 import io.raceproof.protocol.config.Declarations;
+import io.raceproof.testsupport.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -70,6 +71,56 @@ class IndirectRepairTest {
                   client.callUnrecordedIf(runCount.incrementAndGet() > 1);
                 }))
         .isEqualTo(State.ANOMALY);
+  }
+
+  @Test
+  void doubtsACacheThatAJobGivesAShortTtl() {
+    assertThat(judgeWithJob("cache:41:7012", client -> client.expireSoon("cache:41:7012")))
+        .isEqualTo(State.ANOMALY);
+  }
+
+  @Test
+  void reportsACacheThatAJobGivesALongTtl() {
+    assertThat(judgeWithJob("cache:41:7012", client -> client.expire("cache:41:7012")))
+        .isEqualTo(State.PROVEN);
+  }
+
+  @Test
+  void doubtsACacheWhoseEntryLosesItsFieldToAJob() {
+    ModelLaboratory laboratory =
+        createLaboratory(
+            client -> {
+              String price = client.get("cache:7012#price");
+              if (price == null) {
+                price = client.get("price:7012");
+                client.set("cache:7012#_id", 7012);
+                client.set("cache:7012#price", price);
+              }
+              return price;
+            },
+            client -> "cache:7012");
+    setJob(laboratory, "cache:7012", client -> client.delete("cache:7012#price"));
+
+    assertThat(Judgments.getState(laboratory.judgeInterleavings(Declarations.NONE)))
+        .isEqualTo(State.ANOMALY);
+  }
+
+  @Test
+  void doubtsACacheThatAJobClearsInBatches() {
+    assertThat(judgeWithJob("cache:41:7012", client -> client.deleteInBatch("cache:41:7012")))
+        .isEqualTo(State.ANOMALY);
+  }
+
+  @Test
+  @KnownBug("stores-6")
+  void doubtsACacheThatAJobClearsAfterALimitedQueryOfAnotherTable() {
+    Consumer<ModelClient> job =
+        client -> {
+          client.getInBatch("pending");
+          client.delete("cache:41:7012");
+        };
+
+    assertThat(judgeWithJob("cache:41:7012", job)).isEqualTo(State.ANOMALY);
   }
 
   private static State judgeWithJob(String jobKey, Consumer<ModelClient> job) {

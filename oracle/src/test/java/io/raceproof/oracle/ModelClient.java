@@ -239,6 +239,24 @@ final class ModelClient {
         });
   }
 
+  void expireSoon(String key) {
+    execute(
+        key + "#" + Resource.TTL_FIELD,
+        "EXPIRE",
+        () -> {
+          store.addShortExpiry(key);
+          return new Result(AccessType.DELETE, "1");
+        });
+  }
+
+  String getInBatch(String name) {
+    return execute(name, "GET LIMIT", () -> new Result(AccessType.READ, store.getValue(name)));
+  }
+
+  void deleteInBatch(String name) {
+    execute(name, "DEL LIMIT", () -> write(name, null, AccessType.DELETE, "OK"));
+  }
+
   void delete(String name) {
     execute(name, "DEL", () -> write(name, null, AccessType.DELETE, "OK"));
   }

@@ -8,6 +8,7 @@ import io.raceproof.oracle.experiment.Reader;
 import io.raceproof.oracle.experiment.Subject;
 import io.raceproof.oracle.experiment.Trial;
 import io.raceproof.protocol.config.Declarations;
+import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.event.Trace;
@@ -182,6 +183,11 @@ final class ModelLaboratory implements Laboratory {
   @Override
   public List<String> findPathParameters() {
     return List.of();
+  }
+
+  @Override
+  public boolean hasBatchLimit(Event command) {
+    return command.operation().request().toUtf8().contains(" LIMIT");
   }
 
   @Override

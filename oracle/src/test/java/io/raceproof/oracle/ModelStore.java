@@ -18,6 +18,7 @@ final class ModelStore {
   private final Map<String, Map<String, String>> hashes = new TreeMap<>();
   private final Map<String, List<String>> lists = new TreeMap<>();
   private final Set<String> expiringKeys = new HashSet<>();
+  private final Set<String> shortLivedKeys = new HashSet<>();
 
   /** A name is a key, or {@code key#field} for a hash field. */
   static Resource toResource(String name) {
@@ -42,6 +43,7 @@ final class ModelStore {
   void putValue(String name, String value) {
     Resource resource = toResource(name);
     expiringKeys.remove(name);
+    shortLivedKeys.remove(name);
     if (value == null) {
       List.of(strings, hashes, lists).forEach(map -> map.remove(name));
       hashes.getOrDefault(resource.key(), new TreeMap<>()).remove(resource.field());
@@ -55,6 +57,10 @@ final class ModelStore {
   /** Gives the string {@code key} a time to live, until its next write. */
   void addExpiry(String key) {
     expiringKeys.add(key);
+  }
+
+  void addShortExpiry(String key) {
+    shortLivedKeys.add(key);
   }
 
   void appendValue(String key, String value) {
@@ -88,7 +94,7 @@ final class ModelStore {
                         ? 3_600_000
                         : key.startsWith("unprobed:")
                             ? StoreState.Entry.UNKNOWN_TTL_MILLIS
-                            : key.startsWith("brief:")
+                            : key.startsWith("brief:") || shortLivedKeys.contains(key)
                                 ? 60_000
                                 : key.startsWith("retained:") ? 86_400_000 : 0)));
     hashes.forEach(

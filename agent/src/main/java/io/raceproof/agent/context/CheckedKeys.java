@@ -3,7 +3,8 @@ package io.raceproof.agent.context;
 import java.util.List;
 
 /**
- * The hashes of the keys that an entry's tasks have last read and not written since. Thread-safe.
+ * The hashes of the keys that an entry's tasks have last read and not written since, and of those
+ * that they have last written. Thread-safe.
  */
 public final class CheckedKeys {
   private static final int CAPACITY = 16;
@@ -28,6 +29,9 @@ public final class CheckedKeys {
 
   private int nextIndex;
 
+  private final int[] writtenHashes = new int[CAPACITY];
+  private int nextWriteIndex;
+
   CheckedKeys() {}
 
   public synchronized Check getCheck(int keyHash) {
@@ -45,11 +49,23 @@ public final class CheckedKeys {
     slots[index] = keyHash << 2 | Math.max(slots[index] & CHECK_MASK, check.code);
   }
 
-  public synchronized void removeCheck(int keyHash) {
+  /** Also removes the key's check. */
+  public synchronized void addWrite(int keyHash) {
     int index = findIndex(keyHash);
     if (index >= 0) {
       slots[index] = 0;
     }
+    writtenHashes[nextWriteIndex] = keyHash;
+    nextWriteIndex = (nextWriteIndex + 1) % CAPACITY;
+  }
+
+  public synchronized boolean isWritten(int keyHash) {
+    for (int writtenHash : writtenHashes) {
+      if (writtenHash == keyHash) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private int findIndex(int keyHash) {

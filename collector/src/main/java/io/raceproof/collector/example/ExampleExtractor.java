@@ -146,11 +146,18 @@ final class ExampleExtractor {
               site -> createExample(site, event, resource));
         }
         if (!job && access.type().isWrite() && access.type() != AccessType.APPEND) {
+          // A pattern with an id keeps its template, which covers those of all other ids.
+          KeyTemplate writtenKeys =
+              access.deletesByPattern()
+                      && !keys.table()
+                      && !keys.text().contains(KeyPattern.PLACEHOLDER)
+                  ? KeyTemplate.ofPattern(resource.key())
+                  : keys;
           examples.computeIfAbsent(
               WriterSites.createSite(
                   hashWriterSite(trace, event, access),
                   resource.store(),
-                  keys,
+                  writtenKeys,
                   countReadSites(trace, event, access)),
               site -> createExample(site, event, resource));
         }

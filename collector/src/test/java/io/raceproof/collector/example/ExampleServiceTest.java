@@ -166,6 +166,20 @@ class ExampleServiceTest {
   }
 
   @Test
+  void requestThatFlushesIsAWriterOfEveryKey() {
+    Trace flush =
+        startRequest("/clear")
+            .addCommand(Protocol.REDIS, AccessType.DELETE, "*", ValueSummary.UNKNOWN, List.of())
+            .store();
+
+    assertThat(
+            service.listExamples(
+                List.of(WriterSites.createQueryKey(new Resource(STORE, "price:9", "")))))
+        .extracting(example -> example.traceId())
+        .containsExactly(flush.traceId());
+  }
+
+  @Test
   void knownSiteCausesNoLookup() {
     for (int id = 0; id < 20; id++) {
       startRequest("/balance").read("balance:" + id).store();

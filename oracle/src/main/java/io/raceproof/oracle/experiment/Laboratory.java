@@ -41,6 +41,11 @@ public interface Laboratory {
     return false;
   }
 
+  /** Whether {@code command} takes a limited number of the rows that match. */
+  default boolean hasBatchLimit(Event command) {
+    return false;
+  }
+
   /** Returns the words in the actors' request paths that are parameters, not parts of a route. */
   List<String> findPathParameters();
 

@@ -42,4 +42,14 @@ public record Access(
         && before.kind() != ValueSummary.Kind.UNKNOWN
         && after.number() - before.number() == 1;
   }
+
+  /** Whether a flush or a script deletes the keys that match the resource. DEL takes no pattern. */
+  public boolean deletesByPattern() {
+    return type == AccessType.DELETE && resource.isPattern() && after.equals(ValueSummary.UNKNOWN);
+  }
+
+  /** Whether this invalidates its key by a short time to live. */
+  public boolean schedulesDeletion() {
+    return type == AccessType.DELETE && resource.field().equals(Resource.TTL_FIELD);
+  }
 }

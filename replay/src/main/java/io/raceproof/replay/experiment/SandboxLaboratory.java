@@ -226,6 +226,13 @@ public final class SandboxLaboratory implements Laboratory {
   }
 
   @Override
+  public boolean hasBatchLimit(Event command) {
+    return StoreDrivers.findStoreDriver(command.operation().protocol())
+        .filter(driver -> driver.hasBatchLimit(command))
+        .isPresent();
+  }
+
+  @Override
   public List<String> findPathParameters() {
     if (pathParameters == null) {
       try {

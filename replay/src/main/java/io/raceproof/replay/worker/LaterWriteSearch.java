@@ -126,7 +126,7 @@ public record LaterWriteSearch(
                     write.position().endMicros(), write, startMicros, lastWrite))
         .flatMap(
             write -> write.accesses().stream().filter(access -> repair.isRepair(write, access)))
-        .forEach(access -> fields.add(access.resource().field()));
+        .forEach(access -> fields.add(access.schedulesDeletion() ? "" : access.resource().field()));
     // A log may delete batches during the lookups.
     boolean missedBatches =
         truncated

@@ -62,7 +62,7 @@ record PossibleRepair(RacedKey raced, Write example, Kind kind) {
                         .findRootEntry()
                         .filter(root -> root.operation().protocol() != Protocol.JOB)
                         .isPresent())
-            .flatMap(Write::streamWrites)
+            .flatMap(trace -> Write.streamWrites(trace, PossibleRepair::mayEndValue))
             .filter(write -> isAlike(write, raced.key()))
             .toList();
     List<PossibleRepair> repairs = new ArrayList<>();
@@ -86,6 +86,14 @@ record PossibleRepair(RacedKey raced, Write example, Kind kind) {
     return repairs;
   }
 
+  private static boolean mayEndValue(Access access) {
+    return RacedKey.changesContent(access) || access.schedulesDeletion();
+  }
+
+  private static boolean deletesByPattern(Write write) {
+    return write.access().deletesByPattern() && !write.event().operation().protocol().isDatabase();
+  }
+
   /** An example's trace also writes other keys than the one for which the collectors chose it. */
   private static boolean isAlike(Write write, Resource key) {
     String written = write.getKey().key();
@@ -94,6 +102,9 @@ record PossibleRepair(RacedKey raced, Write example, Kind kind) {
     }
     if (write.event().operation().protocol().isDatabase()) {
       return KeyTemplate.ofTable(written).matches(key.key());
+    }
+    if (deletesByPattern(write) && KeyTemplate.ofPattern(written).matches(key.key())) {
+      return true;
     }
     Set<String> suppliedWords = Tokens.collectWords(getRoot(write).operation().request().toUtf8());
     return KeyTemplate.ofKey(written, word -> false).matches(key.key())
@@ -168,24 +179,33 @@ record PossibleRepair(RacedKey raced, Write example, Kind kind) {
     Event root = getRoot(example);
     Set<String> ids = EntityCalls.collectIds(example.getKey().key());
     return Events.isDelivery(root)
+        || (deletesByPattern(example) && ids.isEmpty())
         || (!ids.isEmpty()
             && Collections.disjoint(ids, Tokens.collectWords(root.operation().request().toUtf8())));
   }
 
-  /** A statement that selects its rows by other columns may write the raced row, or may not. */
+  /** A pattern, or a statement that selects its rows by other columns, may cover the raced key. */
   boolean namesRacedKey() {
-    return !example.event().operation().protocol().isDatabase()
-        || KeyPattern.inferPattern(example.getKey().key())
-            .equals(KeyPattern.inferPattern(raced.key().key()));
+    return example.event().operation().protocol().isDatabase()
+        ? KeyPattern.inferPattern(example.getKey().key())
+            .equals(KeyPattern.inferPattern(raced.key().key()))
+        : !deletesByPattern(example);
+  }
+
+  private boolean mayWriteRacedKey(Access write) {
+    if (namesRacedKey()) {
+      return write.resource().overlaps(raced.key());
+    }
+    return deletesByPattern(example)
+        ? write.resource().selectsKey(raced.key()) || write.resource().overlaps(raced.key())
+        : KeyTemplate.ofTable(raced.key().key()).matches(write.resource().key());
   }
 
   /** Whether production's later {@code write}, by this writer, is such a repair of the race. */
   boolean isRepair(Event event, Access write) {
     if (write.type() != example.access().type()
-        || !RacedKey.changesContent(write)
-        || !(namesRacedKey()
-            ? write.resource().overlaps(raced.key())
-            : KeyTemplate.ofTable(raced.key().key()).matches(write.resource().key()))) {
+        || !mayEndValue(write)
+        || !mayWriteRacedKey(write)) {
       return false;
     }
     if (kind != Kind.COMPENSATION) {

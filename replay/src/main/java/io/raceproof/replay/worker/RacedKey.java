@@ -29,11 +29,15 @@ record RacedKey(Resource key, List<Trace> traces, List<Write> writes) {
   /** One access that changes a key's content. */
   record Write(Trace trace, Event event, Access access) {
     static Stream<Write> streamWrites(Trace trace) {
+      return streamWrites(trace, RacedKey::changesContent);
+    }
+
+    static Stream<Write> streamWrites(Trace trace, Predicate<Access> accessFilter) {
       return trace.events().stream()
           .flatMap(
               event ->
                   event.accesses().stream()
-                      .filter(RacedKey::changesContent)
+                      .filter(accessFilter)
                       .map(access -> new Write(trace, event, access)));
     }
 

@@ -21,6 +21,7 @@ import io.raceproof.stores.sql.model.SqlDialect;
 import io.raceproof.stores.sql.model.SqlRequest;
 import io.raceproof.stores.sql.model.SqlResult;
 import io.raceproof.stores.sql.model.SqlTemplate;
+import io.raceproof.stores.sql.server.SqlDriver;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -125,6 +126,46 @@ class PossibleRepairTest {
     assertThat(listKinds(raced, recount).contains(Kind.RECOMPUTATION)).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "*, '', true",
+    "item:*, '', true",
+    "other:*, '', false",
+    "item:1002, (time to live), true"
+  })
+  void deletionByAPatternOrAShortTtlInvalidatesTheKey(String key, String field, boolean expected) {
+    RacedKey raced = createRace(createTrace("/show", "SET item:1002 a -> OK"));
+    Access deletion = Access.of(new Resource(raced.key().store(), key, field), AccessType.DELETE);
+    List<Event> events = createTrace("/clear", "GET other -> a").events();
+    Event command = copyEvent(events.get(1), "/clear", List.of(deletion));
+
+    assertThat(
+            PossibleRepair.listRepairs(
+                    raced, List.of(new Trace(1, List.of(events.get(0), command))))
+                .stream()
+                .anyMatch(
+                    repair ->
+                        repair.kind() == Kind.INVALIDATION
+                            && repair.isAutomatic()
+                            && repair.isRepair(command, deletion)))
+        .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "delete from stock order by id limit 100, true",
+    "delete from stock where id in (select id from stock order by id limit 100), true",
+    "select id from stock order by id fetch first 1 rows only, true",
+    "select id from stock where shop_id = 7 limit 100, true",
+    "select id from stock where id = 7 limit 1, false",
+    "delete from stock where credit_limit > 0, false"
+  })
+  void limitMakesABatchUnlessItIsALookupOfOneRow(String sql, boolean expected) {
+    Event command = createStatement("/clear", sql, "id").events().get(1);
+
+    assertThat(new SqlDriver().hasBatchLimit(command)).isEqualTo(expected);
+  }
+
   private static boolean isCompensation(RacedKey raced, Trace later) {
     Write write = Write.streamWrites(later).findFirst().orElseThrow();
     return PossibleRepair.listRepairs(raced, List.of(later)).stream()
@@ -169,7 +210,11 @@ class PossibleRepairTest {
   }
 
   private static Trace createUpdate(String endpoint, String assignment, String column) {
-    String sql = "update stock set " + assignment + " where " + column + " = 1002";
+    return createStatement(
+        endpoint, "update stock set " + assignment + " where " + column + " = 1002", column);
+  }
+
+  private static Trace createStatement(String endpoint, String sql, String column) {
     SqlRequest request =
         new SqlRequest(
             SqlRequest.Kind.AUTOCOMMIT,

@@ -90,7 +90,9 @@ final class CommandCall implements RedisCall, ContentSource {
     RedisCommand command = request.transaction() ? null : request.commands().get(0);
     listedPattern = KeyListings.trackPattern(step.getTask(), command);
     followsListing = step.getTask().hasListedKeys();
-    expiries = CheckedExpiry.trackCommands(step.getTask().getCheckedKeys(), request);
+    expiries =
+        CheckedExpiry.trackCommands(
+            step.getTask().getCheckedKeys(), request, step.getTask().isJob());
     this.site = site;
   }
 
@@ -342,8 +344,11 @@ final class CommandCall implements RedisCall, ContentSource {
     for (int index = 0; index < request.commands().size(); index++) {
       RedisCommand command = request.commands().get(index);
       ScriptKeys keys = ScriptCache.findKeys(command);
-      if (keys.selectsKeys() || KeyspaceWrites.isFlush(command)) {
-        accesses.addAll(KeyspaceWrites.listAccesses(store, command, step.getTask().isJob()));
+      if (KeyspaceWrites.isFlush(command) || (keys.selectsKeys() && step.getTask().isJob())) {
+        accesses.addAll(KeyspaceWrites.listAccesses(store, command));
+      } else if (keys.deletesSelectedKeys()) {
+        accesses.addAll(
+            KeyspaceWrites.listScriptDeletions(store, recorded.commands().get(index), keyRedactor));
       }
       if (keys.hasUnknownKey()) {
         AgentRuntime.getBackend().countUnwatched("redis", "key that a script computes");

@@ -9,10 +9,13 @@ import io.raceproof.protocol.batch.UnwatchedOperation;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Protocol;
 import io.raceproof.stores.redis.model.RedisRequest;
+import io.raceproof.testsupport.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -21,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Accesses that depend on a request's earlier commands, a script's text or the server's past. */
 class ImplicitAccessIT {
   private static List<Event> events;
+  private static List<List<String>> invalidations;
   private static List<UnwatchedOperation> unwatched;
 
   @BeforeAll
@@ -38,6 +42,14 @@ class ImplicitAccessIT {
               .filter(event -> event.operation().protocol() == Protocol.REDIS)
               .sorted(Comparator.comparingLong(event -> event.position().startMicros()))
               .toList();
+      Map<Boolean, List<Event>> eventsByRoute =
+          events.stream()
+              .collect(
+                  Collectors.partitioningBy(
+                      event -> event.site().endpoint().contains("/invalidations")));
+      events = eventsByRoute.get(false);
+      invalidations =
+          eventsByRoute.get(true).stream().map(ImplicitAccessIT::describeEvent).toList();
       unwatched = jvm.getUnwatched();
       assertThat(jvm.getOutput()).doesNotContain("raceproof-agent:");
     }
@@ -55,11 +67,41 @@ class ImplicitAccessIT {
   }
 
   @Test
+  void shortTtlWithoutAnEarlierAccessIsADeletion() {
+    assertThat(invalidations.subList(1, 4))
+        .containsExactly(List.of(), List.of(), List.of("DELETE invalidated (time to live)"));
+  }
+
+  @Test
+  @KnownBug("stores-2")
+  void shortTtlAfterACheckIsADeletion() {
+    assertThat(invalidations.get(5)).contains("DELETE checked (time to live)");
+  }
+
+  @Test
+  void scriptOfARequestDeletesThePatternThatItSelects() {
+    assertThat(invalidations.subList(6, 8))
+        .containsExactly(List.of("DELETE cache:*"), List.of("DELETE *"));
+  }
+
+  @Test
+  @KnownBug("stores-3")
+  void scriptOfARequestDeletesThePatternThatItComputes() {
+    assertThat(invalidations.get(8)).isNotEmpty();
+  }
+
+  @Test
   void undeclaredKeyIsAccessedOrCounted() {
     assertThat(describeAccesses("EVALSHA", "EVAL"))
         .containsExactly(List.of("UPDATE count:7"), List.of());
-    assertThat(unwatched)
-        .contains(new UnwatchedOperation("redis", "key that a script computes", 1));
+    // Three are the scripts of /invalidations. Each batch has a count of its own.
+    assertThat(
+            unwatched.stream()
+                .filter(operation -> operation.library().equals("redis"))
+                .filter(operation -> operation.description().equals("key that a script computes"))
+                .mapToLong(UnwatchedOperation::count)
+                .sum())
+        .isEqualTo(4);
   }
 
   @Test
@@ -107,20 +149,17 @@ class ImplicitAccessIT {
   }
 
   private static List<List<String>> describeAccesses(String... commandNames) {
-    return streamCommands(commandNames)
+    return streamCommands(commandNames).map(ImplicitAccessIT::describeEvent).toList();
+  }
+
+  private static List<String> describeEvent(Event event) {
+    return event.accesses().stream()
+        .filter(access -> access.resource().store().equals(event.operation().target()))
         .map(
-            event ->
-                event.accesses().stream()
-                    .filter(access -> access.resource().store().equals(event.operation().target()))
-                    .map(
-                        access ->
-                            "%s %s %s"
-                                .formatted(
-                                    access.type(),
-                                    access.resource().key(),
-                                    access.resource().field())
-                                .strip())
-                    .toList())
+            access ->
+                "%s %s %s"
+                    .formatted(access.type(), access.resource().key(), access.resource().field())
+                    .strip())
         .toList();
   }
 }

@@ -372,6 +372,10 @@ public record Healing(Comparison comparison) {
   }
 
   private Optional<String> findObjection(Probes.BoundProbe job, Cell cell, Observation reference) {
+    if (new JobRecurrence(comparison).dependsOnBacklog(job, cell)) {
+      return Optional.of(
+          "it handles a limited number of rows in each run, and its backlog is unknown");
+    }
     return new JobRecurrence(comparison).recursOn(job, cell)
         ? findSideEffect(job, cell, reference)
             .map(other -> "only then it also writes " + other.getKey().key())

@@ -9,6 +9,7 @@ import io.raceproof.oracle.outcome.StepAccess;
 import io.raceproof.oracle.outcome.Tokens;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.EventKind;
+import io.raceproof.protocol.event.Resource;
 import io.raceproof.protocol.run.RunStep;
 import java.util.Collections;
 import java.util.Optional;
@@ -36,6 +37,20 @@ record JobRecurrence(Comparison comparison) {
             .filter(
                 run -> run.streamAccesses().anyMatch(access -> probes.concernsCell(access, cell)))
             .isPresent();
+  }
+
+  /**
+   * Whether {@code job} takes a limited batch of keys like that of {@code cell}. The sandbox lacks
+   * the other keys, which may fill each batch in production.
+   */
+  boolean dependsOnBacklog(Probes.BoundProbe job, Cell cell) {
+    Resource key = comparison.findConcreteKey(cell);
+    return new Probes(comparison)
+        .runProbe(job, comparison.getSuspect().toExperiment()).stream()
+            .flatMap(Observation::streamAccesses)
+            .filter(access -> comparison.haveSamePattern(access.getKey(), key))
+            .map(StepAccess::getEvent)
+            .anyMatch(comparison.getLaboratory()::hasBatchLimit);
   }
 
   /**

@@ -3,7 +3,9 @@ package io.raceproof.oracle.comparison.probe;
 import io.raceproof.oracle.comparison.Comparison;
 import io.raceproof.oracle.experiment.Reader;
 import io.raceproof.oracle.outcome.Cell;
+import io.raceproof.oracle.outcome.Observation;
 import io.raceproof.oracle.outcome.StepAccess;
+import io.raceproof.protocol.event.Access;
 import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.Protocol;
@@ -17,6 +19,7 @@ import java.util.function.Predicate;
 public record UntestedRepairs(Comparison comparison) {
   public Optional<Site> findRepairer(Cell cell) {
     return findUntestedJob(cell)
+        .or(() -> findInvalidatingJob(cell))
         .or(
             () ->
                 new IndirectRepairs(comparison)
@@ -83,6 +86,72 @@ public record UntestedRepairs(Comparison comparison) {
         .flatMap(reader -> reader.trace().findRootEntry().stream())
         .map(Event::site)
         .findFirst();
+  }
+
+  /**
+   * Finds a job that may be due, and that may end the use of the key of {@code cell} without
+   * restoring the state after a serial order.
+   */
+  private Optional<Site> findInvalidatingJob(Cell cell) {
+    Probes probes = new Probes(comparison);
+    Resource key = comparison.findConcreteKey(cell);
+    return probes.listReaders(cell).stream()
+        .filter(reader -> isJob(reader) && mayRunInTime(reader))
+        .filter(
+            reader ->
+                changesTtl(reader, key)
+                    || (isFilledByReader(cell)
+                        && hasAccess(reader, type -> type != AccessType.READ, key)))
+        .filter(
+            reader ->
+                probes
+                    .bindReader(reader, cell)
+                    .flatMap(job -> probes.runProbe(job, comparison.getSuspect().toExperiment()))
+                    .map(probed -> shortensTtl(probed, cell) || changesCopy(probed, cell))
+                    .orElseGet(() -> changesTtl(reader, key) && !causesDifference(reader, cell)))
+        .flatMap(reader -> reader.trace().findRootEntry().stream())
+        .map(Event::site)
+        .findFirst();
+  }
+
+  private boolean changesTtl(Reader job, Resource key) {
+    return job.trace().events().stream()
+        .flatMap(event -> event.accesses().stream())
+        .map(Access::resource)
+        .anyMatch(
+            resource ->
+                resource.field().equals(Resource.TTL_FIELD)
+                    && comparison.haveSamePattern(resource.withoutField(), key));
+  }
+
+  private boolean shortensTtl(Observation probed, Cell cell) {
+    Healing healing = new Healing(comparison);
+    return probed.streamEntries(cell).anyMatch(healing::hasShortTtl)
+        && comparison.getSuspect().streamEntries(cell).noneMatch(healing::hasShortTtl);
+  }
+
+  private boolean isFilledByReader(Cell cell) {
+    return comparison
+        .getSuspect()
+        .streamWrites(cell)
+        .anyMatch(write -> comparison.isReadOnly(write.getActor()));
+  }
+
+  /** Removing a field of a cached copy, or setting a flag in it, may make readers fill it again. */
+  private boolean changesCopy(Observation probed, Cell cell) {
+    return isFilledByReader(cell)
+        && probed
+            .streamAccesses()
+            .anyMatch(
+                write ->
+                    write.isWrite()
+                        && !write.isAddition()
+                        && new Probes(comparison).concernsCell(write, cell))
+        && probed
+            .listDifferences(
+                comparison.getObserver().observeRaw(comparison.getSuspect().getSubject()))
+            .stream()
+            .anyMatch(other -> other.getKey().equals(cell.getKey()));
   }
 
   private boolean mayRepair(Reader reader, Cell cell) {

@@ -105,4 +105,12 @@ public interface StoreDriver extends ServerDriver {
   default boolean readsRealClock(Event command) {
     return false;
   }
+
+  /**
+   * Whether {@code command} takes a limited number of the rows that match, so that reaching one of
+   * them depends on how many others there are. A lookup of one row by an identifier does not.
+   */
+  default boolean hasBatchLimit(Event command) {
+    return false;
+  }
 }

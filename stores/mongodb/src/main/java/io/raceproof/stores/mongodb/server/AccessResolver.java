@@ -240,8 +240,17 @@ final class AccessResolver {
           write,
           formatPredicateKey(write),
           "",
-          keys.isEmpty() ? AccessType.FAILED_CLAIM : AccessType.READ);
+          keys.isEmpty() ? classifyUnattributedWrite(write) : AccessType.READ);
     }
+  }
+
+  /** A probe may delete a document that the run before it created, and that has no version here. */
+  private static AccessType classifyUnattributedWrite(Execution write) {
+    return write.statement().kind() == Kind.DELETE
+            && write.hasOutcome(Outcome.MATCHED)
+            && !write.discarded()
+        ? AccessType.DELETE
+        : AccessType.FAILED_CLAIM;
   }
 
   /**

@@ -22,6 +22,7 @@ import io.raceproof.stores.mongodb.model.MongoKeys;
 import io.raceproof.stores.mongodb.model.Replies;
 import io.raceproof.stores.mongodb.model.Statement;
 import io.raceproof.stores.mongodb.model.Value;
+import io.raceproof.stores.mongodb.model.ValueList;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -231,5 +232,23 @@ public final class MongoDriver implements StoreDriver {
   @Override
   public boolean readsRealClock(Event command) {
     return command.operation().request().toUtf8().contains("\"$$NOW\"");
+  }
+
+  @Override
+  public boolean hasBatchLimit(Event event) {
+    MongoCommand command = MongoCommand.decodeOperation(event.operation());
+    boolean limited =
+        command.request().hasField("limit")
+            || (command.request().findValue("pipeline") instanceof ValueList stages
+                && stages.elements().stream()
+                    .anyMatch(
+                        stage ->
+                            stage instanceof Document document && document.hasField("$limit")));
+    return command.listStatements().stream()
+        .anyMatch(
+            statement ->
+                statement.hasOption(Statement.Option.SINGLE)
+                    ? statement.filter().selectIdentifying().collectSingleValues().isEmpty()
+                    : limited);
   }
 }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.raceproof.protocol.clock.Label;
 import io.raceproof.protocol.codec.Bytes;
+import io.raceproof.protocol.event.Access;
+import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.Completion;
 import io.raceproof.protocol.event.Event;
 import io.raceproof.protocol.event.EventKind;
@@ -199,6 +201,37 @@ class SeedingTest {
   private CollectionState deriveState() {
     List<Execution> executions = Execution.listAll(recorded);
     return new CollectionState(executions, event -> event.position().traceId() != 0);
+  }
+
+  @Test
+  void deletionOfADocumentThatAnEarlierRunCreatedIsAWrite() {
+    addEvent(run, 1, "{'delete':'c','deletes':[{'q':{},'limit':0}]}", MATCHED);
+    addEvent(run, 1, "{'delete':'c','deletes':[{'q':{},'limit':0}]}", "{'n':0}");
+
+    var accesses =
+        new AccessResolver(
+                new CollectionSeed(deriveState(), schema, List.of()),
+                List.of(),
+                Execution.listAll(run),
+                List.of())
+            .resolveAccesses();
+
+    assertThat(run)
+        .flatMap(event -> accesses.get(event.getId()).stream().map(Access::type).toList())
+        .containsExactly(AccessType.DELETE, AccessType.FAILED_CLAIM);
+  }
+
+  @Test
+  void limitMakesABatchUnlessItIsALookupOfOneDocument() {
+    addEvent(run, 1, FIND, "{'documents':[]}");
+    addEvent(run, 1, "{'delete':'c','deletes':[{'q':{},'limit':0}]}", MATCHED);
+    addEvent(run, 1, "{'delete':'c','deletes':[{'q':{},'limit':1}]}", MATCHED);
+    addEvent(run, 1, "{'find':'c','filter':{},'limit':100}", "{'documents':[]}");
+    addEvent(run, 1, "{'aggregate':'c','pipeline':[{'$limit':100}]}", "{'documents':[]}");
+
+    assertThat(run)
+        .map(new MongoDriver()::hasBatchLimit)
+        .containsExactly(false, false, true, true, true);
   }
 
   private void assertSeed(String... expected) {

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * ARGV[n]} and variables that are assigned once. Immutable.
  */
 public final class ScriptKeys {
-  public static final ScriptKeys NONE = new ScriptKeys(Map.of(), false, false);
+  public static final ScriptKeys NONE = new ScriptKeys(Map.of(), false, false, false);
 
   private static final int MAX_TERM_COUNT = 16;
   private static final int MAX_DEPTH = 8;
@@ -32,6 +32,9 @@ public final class ScriptKeys {
               + "(?:['\"](?<name>[\\w.]++)['\"]|[^,()]++)\\s*+,\\s*+");
   private static final Pattern KEYSPACE_CALL =
       Pattern.compile("\\.p?call\\s*+\\(\\s*+['\"](?i:keys|scan|flushdb|flushall)['\"]");
+  private static final Pattern DELETING_CALL =
+      Pattern.compile(
+          "\\.p?call\\s*+\\(\\s*+['\"](?i:del|unlink|p?expire(?:at)?|flushdb|flushall)['\"]");
   private static final Pattern ASSIGNMENT =
       Pattern.compile("(?<![\\w.])(?<!,\\s{0,8})(?<variable>[A-Za-z_]\\w*+)\\s*+=(?!=)\\s*+");
   private static final Pattern KEY_LOOP =
@@ -62,9 +65,14 @@ public final class ScriptKeys {
   private final Map<List<Term>, AccessType> typesByKey;
   private final boolean hasUnknownKey;
   private final boolean selectsKeys;
+  private final boolean deletesKeys;
 
   private ScriptKeys(
-      Map<List<Term>, AccessType> typesByKey, boolean hasUnknownKey, boolean selectsKeys) {
+      Map<List<Term>, AccessType> typesByKey,
+      boolean hasUnknownKey,
+      boolean selectsKeys,
+      boolean deletesKeys) {
+    this.deletesKeys = deletesKeys;
     this.selectsKeys = selectsKeys;
     this.typesByKey = typesByKey;
     this.hasUnknownKey = hasUnknownKey;
@@ -90,12 +98,18 @@ public final class ScriptKeys {
     boolean selectsKeys = KEYSPACE_CALL.matcher(code).find();
     return typesByKey.isEmpty() && !hasUnknownKey && !selectsKeys
         ? NONE
-        : new ScriptKeys(typesByKey, hasUnknownKey, selectsKeys);
+        : new ScriptKeys(
+            typesByKey, hasUnknownKey, selectsKeys, DELETING_CALL.matcher(code).find());
   }
 
   /** Whether the script lists or flushes keys, and so may change any. */
   public boolean selectsKeys() {
     return selectsKeys;
+  }
+
+  /** Whether the script {@link #selectsKeys}, and deletes or expires some. */
+  public boolean deletesSelectedKeys() {
+    return selectsKeys && deletesKeys;
   }
 
   /** Whether the script computes a key in a way that only running it would show. */

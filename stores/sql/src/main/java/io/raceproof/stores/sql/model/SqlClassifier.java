@@ -73,17 +73,20 @@ public final class SqlClassifier {
 
   /**
    * Returns a write of each table that an unparsed statement names as its target. Like that of an
-   * insert, it conflicts only with searches.
+   * insert or of a deletion without a filter, it names no row.
    */
   public List<Access> listUnparsedWrites(List<Execution> executions) {
     return executions.stream()
         .filter(execution -> execution.model().kind() == StatementModel.Kind.UNPARSED)
         .filter(execution -> !execution.result().isError())
-        .flatMap(execution -> UnparsedTargets.listTables(execution.statement().template()).stream())
+        .flatMap(
+            execution -> UnparsedTargets.collectWrites(execution.statement()).entrySet().stream())
         .map(
-            table ->
+            write ->
                 createAccess(
-                    SqlKeys.formatKey(table, Map.of()), AccessType.APPEND, ValueSummary.UNKNOWN))
+                    SqlKeys.formatKey(write.getKey(), Map.of()),
+                    write.getValue(),
+                    ValueSummary.UNKNOWN))
         .toList();
   }
 

@@ -16,6 +16,7 @@ import io.raceproof.stores.api.StoreDriver;
 import io.raceproof.stores.api.StoreEnvironment;
 import io.raceproof.stores.api.ValueRewriter;
 import io.raceproof.stores.sql.model.Execution;
+import io.raceproof.stores.sql.model.Operand;
 import io.raceproof.stores.sql.model.SchemaConstraints;
 import io.raceproof.stores.sql.model.SqlClassifier;
 import io.raceproof.stores.sql.model.SqlIdentity;
@@ -46,6 +47,8 @@ public final class SqlDriver implements StoreDriver {
   private static final Set<Integer> POSTGRESQL_CODES = Set.of(196608, 196610, 80877103, 80877104);
 
   private static final Pattern SLOT_LIST = Pattern.compile("'?\\?'?(?: ?, ?'?\\?'?)*+");
+  private static final Pattern ROW_LIMIT =
+      Pattern.compile("(?i)\\b(?:limit ?[?(]|fetch (?:first|next)\\b)");
 
   @Override
   public Protocol getProtocol() {
@@ -275,5 +278,25 @@ public final class SqlDriver implements StoreDriver {
         .filter(key -> key.type() == SqlValue.Type.NUMBER)
         .map(SqlValue::text)
         .toList();
+  }
+
+  @Override
+  public boolean hasBatchLimit(Event command) {
+    return BoundStatement.decodeExecutions(command.operation()).stream()
+        .anyMatch(
+            execution ->
+                ROW_LIMIT.matcher(execution.statement().template()).find()
+                    && !looksUpOneRow(execution));
+  }
+
+  private static boolean looksUpOneRow(Execution execution) {
+    StatementModel model = execution.model();
+    Operand limit = model.limit();
+    return limit != null
+        && limit.getValue(execution.statement()).text().equals("1")
+        && !model.scans().isEmpty()
+        && !SqlKeys.filterSelective(
+                SqlKeys.listEqualities(model.getTarget(), execution.statement()).get(0))
+            .isEmpty();
   }
 }

@@ -2,6 +2,7 @@ package io.raceproof.stores.sql.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.raceproof.protocol.event.AccessType;
 import io.raceproof.protocol.event.KeyPattern;
 import io.raceproof.stores.sql.model.SqlRequest.Kind;
 import io.raceproof.testsupport.KnownBug;
@@ -137,6 +138,13 @@ class SqlClassifierTest {
       REFRESH MATERIALIZED VIEW CONCURRENTLY totals | [totals:*]
       TRUNCATE TABLE totals | [totals:*]
       ALTER TABLE a ADD FOREIGN KEY (b) REFERENCES b ON UPDATE CASCADE | []
+      TRUNCATE ONLY a, shop.b RESTART IDENTITY CASCADE | [a:*, b:*]
+      DROP TABLE IF EXISTS a,b | [a:*, b:*]
+      ALTER TABLE a_next RENAME TO a | [a_next:*, a:*]
+      ALTER TABLE a RENAME COLUMN b TO c | []
+      ALTER TABLE a TRUNCATE PARTITION p1 | [a:*]
+      RENAME TABLE a TO a_old, a_next TO a | [a:*, a_old:*, a_next:*]
+      CREATE TABLE a_next (LIKE a); DROP TABLE a | [a:*]
       CALL reserve(1) | []
       UPDATE a SET n = 1 WHERE id = 1 | []
       """)
@@ -146,6 +154,14 @@ class SqlClassifierTest {
                 .map(access -> access.resource().key())
                 .toList())
         .hasToString(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"TRUNCATE a, DELETE", "DROP TABLE a, DELETE", "REFRESH MATERIALIZED VIEW a, APPEND"})
+  void unparsedStatementThatEmptiesATableIsADeletion(String sql, AccessType expected) {
+    assertThat(classifier.listUnparsedWrites(List.of(createExecution(sql, ONE_ROW))))
+        .map(access -> access.type())
+        .containsExactly(expected);
   }
 
   @Test

@@ -1,0 +1,1 @@
+../proofs/harness.py
