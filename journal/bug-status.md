@@ -5,8 +5,8 @@ The table has the bugs that were known at `16e159c7`, and all that were found in
 
 | State | Meaning | Rows |
 |---|---|---|
-| Fixed | The named test guards the fix | 281 |
-| Open | The named test or case is expected to fail, and a named command has shown the bug. A bug that is partly fixed is open, with what remains | 224 |
+| Fixed | The named test guards the fix | 284 |
+| Open | The named test or case is expected to fail, and a named command has shown the bug. A bug that is partly fixed is open, with what remains | 227 |
 | No possible fix | A journal entry shows that | 3 |
 | Scope | A [limit](../docs/limits.md) that breaks no promise | 11 |
 
@@ -550,6 +550,12 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | promises-2 | A restarted collector's wrong clock counts twice, and later races have no finding | Fixed | `ClusterClockTest`, `finds/promises/restart-with-fast-clock` | [wrong-clock-after-a-restart](bugs/wrong-clock-after-a-restart.md) |
 | promises-3 | A silent instance of an unrelated service leaves deep races `incomplete` if both read one key pattern | Open | `open/promises/silent-reader-of-shared-key` | [silent-reader-blocks-deep-races](bugs/silent-reader-blocks-deep-races.md) |
 | promises-4 | A report's withdrawal waits behind every harmless replay | Fixed | `RecheckTest`, `finds/promises/withdrawal-behind-backlog` | [withdrawal-behind-the-backlog](bugs/withdrawal-behind-the-backlog.md) |
+| stores-1 | A cache is reported although a MongoDB job's `deleteMany` or `updateMany` clears it | Fixed | `SeedingTest`, `IndirectRepairTest`, `finds/stores/mongo-delete-all`, `finds/stores/mongo-delete-old`, `finds/stores/mongo-update-all` | [unmodeled-invalidations](bugs/unmodeled-invalidations.md) |
+| stores-2 | A cache is reported although `EXPIRE` invalidates it | Open | `ImplicitAccessIT` (`stores-2`), `IndirectRepairTest`, `finds/stores/expire-job`, `finds/stores/expire-hash-job`, `finds/stores/expire-consumer` | The cases pass. What remains is a consumer's or request's `EXPIRE` after a read of the key, or of over 60 s. [unmodeled-invalidations](bugs/unmodeled-invalidations.md) |
+| stores-3 | A cache is reported although a request flushes it, clears it by a script or truncates it | Open | `ImplicitAccessIT` (`stores-3`), `PossibleRepairTest`, `ExampleServiceTest`, `finds/stores/requested-flush`, `finds/stores/requested-script`, `finds/stores/requested-truncate` | The cases pass. What remains is a script that computes its pattern from an argument. [unmodeled-invalidations](bugs/unmodeled-invalidations.md) |
+| stores-4 | `TRUNCATE a, b` clears only `a` | Fixed | `SqlClassifierTest`, `finds/stores/truncate-list` | [unmodeled-invalidations](bugs/unmodeled-invalidations.md) |
+| stores-5 | A cache is reported although a job swaps its table | Fixed | `SqlClassifierTest`, `finds/stores/table-swap`, `finds/stores/table-rename` | [unmodeled-invalidations](bugs/unmodeled-invalidations.md) |
+| stores-6 | A job with a `LIMIT` and a backlog makes a stale cache `benign` | Open | `IndirectRepairTest` (`stores-6`), `finds/stores/limited-job`, `finds/stores/limited-job-mariadb` | The cases give an anomaly. What remains is a limit in the job's own loop, on another table, by `setMaxRows` or by one page of `SCAN`. [job-with-a-backlog](bugs/job-with-a-backlog.md) |
 
 ## Leads
 
