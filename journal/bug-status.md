@@ -5,8 +5,8 @@ The table has the bugs that were known at `16e159c7`, and all that were found in
 
 | State | Meaning | Rows |
 |---|---|---|
-| Fixed | The named test guards the fix | 284 |
-| Open | The named test or case is expected to fail, and a named command has shown the bug. A bug that is partly fixed is open, with what remains | 227 |
+| Fixed | The named test guards the fix | 288 |
+| Open | The named test or case is expected to fail, and a named command has shown the bug. A bug that is partly fixed is open, with what remains | 230 |
 | No possible fix | A journal entry shows that | 3 |
 | Scope | A [limit](../docs/limits.md) that breaks no promise | 11 |
 
@@ -556,6 +556,13 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | stores-4 | `TRUNCATE a, b` clears only `a` | Fixed | `SqlClassifierTest`, `finds/stores/truncate-list` | [unmodeled-invalidations](bugs/unmodeled-invalidations.md) |
 | stores-5 | A cache is reported although a job swaps its table | Fixed | `SqlClassifierTest`, `finds/stores/table-swap`, `finds/stores/table-rename` | [unmodeled-invalidations](bugs/unmodeled-invalidations.md) |
 | stores-6 | A job with a `LIMIT` and a backlog makes a stale cache `benign` | Open | `IndirectRepairTest` (`stores-6`), `finds/stores/limited-job`, `finds/stores/limited-job-mariadb` | The cases give an anomaly. What remains is a limit in the job's own loop, on another table, by `setMaxRows` or by one page of `SCAN`. [job-with-a-backlog](bugs/job-with-a-backlog.md) |
+| stores-7 | A lost debit is only an anomaly if its `UPDATE` then increments another column | Fixed | `LostDebitTest`, `finds/stores/increment-beside-write` | [lost-debit-without-a-report](bugs/lost-debit-without-a-report.md) |
+| stores-8 | A lost debit by a unique column other than the primary key is only an anomaly | Fixed | `LostDebitTest`, `finds/stores/natural-key` | [lost-debit-without-a-report](bugs/lost-debit-without-a-report.md) |
+| stores-9 | A lost debit that reads by `findOneAndUpdate` with `$setOnInsert` is only an anomaly | Fixed | `MongoClassifierTest`, `finds/stores/get-or-create` | [lost-debit-without-a-report](bugs/lost-debit-without-a-report.md) |
+| stores-10 | An oversell whose guarded `UPDATE` has its count ignored is only an anomaly | Open | `open/stores/ignored-guard` | [lost-debit-without-a-report](bugs/lost-debit-without-a-report.md) |
+| stores-11 | An oversell whose check is in a query's filter is `inconclusive` | Open | `open/stores/check-in-filter` | [lost-debit-without-a-report](bugs/lost-debit-without-a-report.md) |
+| stores-12 | An oversell that checks by one unique column and writes by another is `inconclusive` | Open | `open/stores/two-columns` | [lost-debit-without-a-report](bugs/lost-debit-without-a-report.md) |
+| stores-13 | A named secret stays in clear in a hash tag, a hash's field, an `hstore`, a table function, a CTE, a cipher call, a JSON search or an array filter | Fixed | `SecretsInKeysTest`, `SqlRedactionTest`, `MongoRedactionTest`, `finds/stores/leaks` | [secrets-behind-an-indirect-name](bugs/secrets-behind-an-indirect-name.md) |
 
 ## Leads
 
