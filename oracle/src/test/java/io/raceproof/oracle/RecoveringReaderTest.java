@@ -112,6 +112,35 @@ class RecoveringReaderTest {
     assertThat(reproduced).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"manager", "clerk"})
+  void reproducesAStaleDocumentWhoseFirstFieldIsRight(String oldRole) {
+    Function<ModelClient, String> page =
+        client -> {
+          String document = client.get("permissions:a7");
+          if (document == null) {
+            document = "{\"id\":\"a7\",\"role\":\"" + client.get("role:a7") + "\"}";
+            client.set("permissions:a7", document);
+          }
+          return document.contains("manager") ? "allowed" : "forbidden";
+        };
+    ModelLaboratory laboratory =
+        new ModelLaboratory(
+            Map.of("role:a7", oldRole),
+            List.of(
+                new ModelScenario.Request(ModelScenario.PAGE_PREFIX + "?account=a7", page),
+                new ModelScenario.Request(
+                    "/revoke?account=a7",
+                    client -> {
+                      client.delete("permissions:a7");
+                      client.set("role:a7", "viewer");
+                      return "ok";
+                    })),
+            false);
+
+    assertThat(isReproduced(laboratory)).isTrue();
+  }
+
   private static String readTotal(ModelClient client, boolean validates, String unit) {
     long paymentCount = client.getNumber("payments:a7");
     long cachedCount = client.getNumber("summary:a7#count");

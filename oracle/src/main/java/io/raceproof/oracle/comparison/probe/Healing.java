@@ -488,6 +488,12 @@ public record Healing(Comparison comparison) {
    */
   private static boolean showsCell(Observation actual, Observation expected, Cell cell) {
     if (restoresCell(actual, expected, cell)) {
+      // One field, such as an id, may be right in a stale copy that the reader has left alone.
+      if (!actual.isWritten(cell)
+          && actual.listDifferences(expected).stream()
+              .anyMatch(other -> other.getKey().equals(cell.getKey()))) {
+        return true;
+      }
       Set<String> storedWords =
           expected
               .streamCells()
