@@ -5,12 +5,12 @@ The table has the bugs that were known at `16e159c7`, and all that were found in
 
 | State | Meaning | Rows |
 |---|---|---|
-| Fixed | The named test guards the fix | 288 |
-| Open | The named test or case is expected to fail, and a named command has shown the bug. A bug that is partly fixed is open, with what remains | 230 |
+| Fixed | The named test guards the fix | 289 |
+| Open | The named test or case is expected to fail, and a named command has shown the bug. A bug that is partly fixed is open, with what remains | 229 |
 | No possible fix | A journal entry shows that | 3 |
 | Scope | A [limit](../docs/limits.md) that breaks no promise | 11 |
 
-77 open rows have no failing test, case or command. 24 of those are W rows: gaps in the checks, and single failures that did not recur. Some rows are duplicates, and the README's [known issues](../README.md#known-issues) merge them.
+71 open rows have no failing test, case or command. 24 of those are W rows: gaps in the checks, and single failures that did not recur. Some rows are duplicates, and the README's [known issues](../README.md#known-issues) merge them.
 
 | Ids | Origin |
 |---|---|
@@ -535,7 +535,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | repairs-8 | A compensated oversell is reported if the compensating process is paused for 90 s or killed right after its write | Fixed | `RepairingWritesTest`, `finds/repairs/late-repair`, `finds/repairs/lost-repair` | [repair-in-a-gap](bugs/repair-in-a-gap.md) |
 | repairs-9 | A race is reported although a recount repairs it, after a cancellation or in one SQL statement | Fixed | `PossibleRepairTest`, `finds/repairs/recounted-cancel`, `finds/repairs/sql-recount` | [unrecognized-recounts](bugs/unrecognized-recounts.md) |
 | repairs-12 | An oversell is an anomaly after a restock of exactly its amount on another row, or a refused sale by `EVALSHA`. One statement that compensates two orders is not recognized | Open | None | Found by reading. [ordinary-write-taken-for-repair](bugs/ordinary-write-taken-for-repair.md) |
-| repairs-13 | A stale permission cache was `benign` once on saturated cores | Open | None | [unrecognized-recounts](bugs/unrecognized-recounts.md#recall). Did not recur in three runs |
+| repairs-13 | A stale permission cache was `benign` | Fixed | `RecoveringReaderTest` | [stale-document-with-a-right-field](bugs/stale-document-with-a-right-field.md) |
 | repairs-10 | One refund search repeats for ever, so that real double charges are withdrawn | Fixed | `WitnessLookupTest` | [one-search-starves-the-others](bugs/one-search-starves-the-others.md) |
 | repairs-11 | A third request's race leaves a harmless pair on a shared row `inconclusive` | Open | None | [work-outside-the-trace](bugs/work-outside-the-trace.md) |
 | audit-1 | A server error that only an overlap causes is cleared if its request writes the key twice | Fixed | `ShownHarmTest` | [spurious-rejection](bugs/spurious-rejection.md) |

@@ -280,3 +280,10 @@ Not fixed, because no budget remained to test a change of the queue at this size
 - The generated traffic's requests are not in the agent's encoding, so their replays fail with a decoding error instead of a missing catalog entry. Either is `inconclusive` at once.
 - The slowed collector passed its load test twice while it was still slow, and each readmission moved its partitions again.
 - Two lookups of the session key's readers still exceeded the limit of 512. Their jobs were not identified.
+
+## A zone's loss with the longer backfill
+
+### Question, written before the run
+
+A rebuild now reaches back to the oldest waiting anomaly, and lost events of a possible repairer now veto a report. At full size, anomalies wait for minutes. Do windows stay timely after a zone's loss, and are deep bugs still reported?
+Only 400 services keep such a queue. Twelve collectors with the peak's events each, mostly generated, suffice.

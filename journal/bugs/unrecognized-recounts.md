@@ -40,4 +40,4 @@ An endpoint that repairs a value from memory alone shows no source, and is repor
 None of the nine has a later write or a loss as its reason. `snapshotundo` and `declineoverwrite` were [anomalies before](../later-repairs.md#results). Six of the others lacked a recorded order, overlap or value, and were not run again.
 
 **`earlyeviction` was `benign`**, although production violated its invariant once. The reason was that its reader "detects that the key is out of date". Alone, it was confirmed twice with these fixes and once without.
-The run's data was not kept, so the cause is unknown. A guess from reading is that only an occurrence whose fill followed the commit was replayed.
+The cause was [a field of the stale copy that was right](stale-document-with-a-right-field.md).
