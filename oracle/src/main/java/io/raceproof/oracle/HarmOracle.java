@@ -134,9 +134,10 @@ public final class HarmOracle {
     raw.addReferences(Set.of());
     Judgment judgment = judgeCells(suspect, raw, reusesJudgments);
     if (judgment instanceof Judgment.Harmless || judgment instanceof Judgment.Benign) {
-      judgment = judgeHiddenDifference(suspect, raw).orElse(judgment);
+      judgment = judgeHiddenDifference(judge, suspect, raw).orElse(judgment);
     } else if (exemptions.accepts(judgment)) {
-      judgment = findHarmBesideAcceptance(suspect, raw).orElse(judgment);
+      judgment =
+          findHarmBesideAcceptance(judge.withoutProofOf(judgment), suspect, raw).orElse(judgment);
     }
     return isProven(judgment)
             || judgment instanceof Judgment.Harmless
@@ -146,21 +147,26 @@ public final class HarmOracle {
   }
 
   /** Searches where {@link #judgeOutcome} does not: in no cell, and in the accepted cells. */
-  private Optional<Judgment> findHarmBesideAcceptance(Subject.Suspect suspect, Comparison raw) {
+  private Optional<Judgment> findHarmBesideAcceptance(
+      OutcomeJudge applied, Subject.Suspect suspect, Comparison raw) {
     return Optional.ofNullable(exemptions.reportedHarm())
         .flatMap(harm -> judge.findProvenHarm(compareMasked(context, suspect), harm))
         .filter(exemptions::outweighsAcceptance)
-        .or(() -> judgeHiddenDifference(suspect, raw).filter(exemptions::outweighsAcceptance));
+        .or(
+            () ->
+                judgeHiddenDifference(applied, suspect, raw)
+                    .filter(exemptions::outweighsAcceptance));
   }
 
-  private Optional<Judgment> judgeHiddenDifference(Subject.Suspect suspect, Comparison raw) {
+  private Optional<Judgment> judgeHiddenDifference(
+      OutcomeJudge applied, Subject.Suspect suspect, Comparison raw) {
     List<Judgment> found = new ArrayList<>();
     Ternary result =
         context
             .observer()
             .evaluate(
                 () ->
-                    new HiddenDifferences(raw, createHiddenJudge(suspect))
+                    new HiddenDifferences(raw, createHiddenJudge(applied, suspect))
                         .judgeDifference()
                         .map(found::add)
                         .isPresent());
@@ -205,11 +211,11 @@ public final class HarmOracle {
         .filter(HarmOracle::isProven);
   }
 
-  private HiddenDifferences.Judge createHiddenJudge(Subject.Suspect suspect) {
+  private HiddenDifferences.Judge createHiddenJudge(OutcomeJudge applied, Subject.Suspect suspect) {
     return new HiddenDifferences.Judge() {
       @Override
       public Judgment judgeViolation(Violation violation) {
-        return judge.judgeViolation(compareMasked(context, suspect), violation);
+        return applied.judgeViolation(compareMasked(context, suspect), violation);
       }
 
       @Override
@@ -235,7 +241,7 @@ public final class HarmOracle {
 
   private Judgment judgeOutcome(Observer observer, Subject suspect, boolean withProofs) {
     Set<Cell> explained = new HashSet<>();
-    Judgment first = judgeUnexplained(observer, suspect, explained, withProofs);
+    Judgment first = judgeUnexplained(judge, observer, suspect, explained, withProofs);
     Judgment last = first;
     Judgment accepted = null;
     while (last instanceof Judgment.Anomalous anomaly) {
@@ -248,7 +254,9 @@ public final class HarmOracle {
       if (!explained.addAll(judge.listCells(anomaly))) {
         return accepted == null ? first : accepted;
       }
-      last = judgeUnexplained(observer, suspect, explained, withProofs);
+      last =
+          judgeUnexplained(
+              judge.withoutProofOf(accepted), observer, suspect, explained, withProofs);
     }
     if (accepted != null) {
       return exemptions.outweighsAcceptance(last) ? last : accepted;
@@ -257,13 +265,17 @@ public final class HarmOracle {
   }
 
   private Judgment judgeUnexplained(
-      Observer observer, Subject suspect, Set<Cell> explained, boolean withProofs) {
+      OutcomeJudge applied,
+      Observer observer,
+      Subject suspect,
+      Set<Cell> explained,
+      boolean withProofs) {
     Comparison comparison = compareMasked(context.withObserver(observer), suspect);
     Optional<Comparison> ordered =
         compareWithIssueOrder(suspect, context.observer()::observeMasked);
     comparison.excludeCells(explained);
     ordered.ifPresent(each -> each.excludeCells(explained));
-    return judge.judgeComparison(comparison, ordered, withProofs);
+    return applied.judgeComparison(comparison, ordered, withProofs);
   }
 
   private static Comparison compareMasked(Context context, Subject suspect) {

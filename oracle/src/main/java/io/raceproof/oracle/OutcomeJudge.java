@@ -25,6 +25,7 @@ import io.raceproof.protocol.finding.Assessment;
 import io.raceproof.protocol.finding.Diagnosis;
 import io.raceproof.protocol.finding.Harm;
 import io.raceproof.protocol.finding.OutcomeKey;
+import io.raceproof.protocol.finding.ProofKind;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -43,7 +44,7 @@ final class OutcomeJudge {
   private final Context context;
   private final Proofs proofs;
   private final List<InvariantEvaluator> invariants;
-  private final IdentityHashMap<Judgment, Race> races = new IdentityHashMap<>();
+  private final IdentityHashMap<Judgment, Race> races;
 
   private record Race(Comparison comparison, Violation violation, @Nullable ProvenHarm proof) {}
 
@@ -51,6 +52,25 @@ final class OutcomeJudge {
     this.context = context;
     this.proofs = proofs;
     invariants = context.declarations().invariants().stream().map(InvariantEvaluator::of).toList();
+    races = new IdentityHashMap<>();
+  }
+
+  private OutcomeJudge(OutcomeJudge parent, Proofs proofs) {
+    context = parent.context;
+    this.proofs = proofs;
+    invariants = parent.invariants;
+    races = parent.races;
+  }
+
+  /**
+   * Returns a judge of the other differences in the run of {@code accepted}. An oversell is a
+   * statement about the whole run, so it would hold again for each of them.
+   */
+  OutcomeJudge withoutProofOf(@Nullable Judgment accepted) {
+    return accepted instanceof Judgment.Anomalous anomaly
+            && anomaly.assessment().proofs().contains(ProofKind.OVERSELL)
+        ? new OutcomeJudge(this, proofs.withoutKind(ProofKind.OVERSELL))
+        : this;
   }
 
   /** {@code ordered} has only the issue order as its reference, if there is one. */

@@ -2,11 +2,15 @@ package io.raceproof.oracle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.raceproof.oracle.experiment.Subject;
+import io.raceproof.oracle.experiment.Trial;
 import io.raceproof.protocol.config.Declarations;
 import io.raceproof.protocol.config.Dependency;
 import io.raceproof.protocol.config.Glob;
 import io.raceproof.protocol.config.Invariant;
+import io.raceproof.protocol.finding.Assessment;
 import io.raceproof.protocol.finding.Harm;
+import io.raceproof.protocol.finding.ProofKind;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
@@ -59,6 +63,44 @@ class AcceptedOutcomeTest {
             judgeOverlap(
                 AcceptedOutcomeTest::overwriteWithBonus, invariant, accepted, Harm.LOST_UPDATE))
         .isEqualTo(Harm.LOST_UPDATE);
+  }
+
+  @Test
+  void acceptedOversellIsNoProofOfAnotherDifference() {
+    ModelLaboratory laboratory =
+        ModelLaboratory.of(
+            Map.of("stock:a7", "100"),
+            "/buy?account=a7&amount=",
+            List.of("70", "80"),
+            AcceptedOutcomeTest::buyWithReview);
+    Subject.Suspect suspect = laboratory.listInterleavings(List.of(0, 1)).get(0);
+    Trial trial = laboratory.createTrial(false, "stock:a7");
+    Assessment accepted =
+        ((Judgment.Anomalous)
+                new HarmOracle(trial, Declarations.NONE, laboratory).judgeRun(suspect))
+            .assessment();
+    assertThat(accepted.proofs()).containsExactly(ProofKind.OVERSELL);
+    Exemptions exemptions =
+        new Exemptions(
+            anomaly -> false,
+            anomaly -> anomaly.assessment().outcomeKey().equals(accepted.outcomeKey()),
+            null);
+
+    Assessment found =
+        ((Judgment.Anomalous)
+                new HarmOracle(trial, Declarations.NONE, laboratory, exemptions).judgeRun(suspect))
+            .assessment();
+
+    assertThat(found.outcomeKey()).isEqualTo(accepted.outcomeKey());
+  }
+
+  private static String buyWithReview(ModelClient client, String amount) {
+    if (client.getNumber("stock:a7") < Long.parseLong(amount)) {
+      return client.refuseRequest(409);
+    }
+    client.increment("stock:a7", -Long.parseLong(amount));
+    client.post("/reviews", "account=a7&amount=" + amount, "");
+    return "ok";
   }
 
   private static Harm judgeOverlap(

@@ -9,11 +9,16 @@ import io.raceproof.protocol.finding.ProofKind;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Tests a violation against the statements that need no declared expression. */
 public record Proofs(Set<ProofKind> kinds) {
   public static final Proofs ALL = new Proofs(Set.of(ProofKind.values()));
+
+  public Proofs withoutKind(ProofKind omitted) {
+    return new Proofs(kinds.stream().filter(kind -> kind != omitted).collect(Collectors.toSet()));
+  }
 
   /**
    * Returns the first statement that holds. Code that reacts to contention may handle it, so none
