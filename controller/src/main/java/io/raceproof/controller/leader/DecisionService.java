@@ -2,6 +2,7 @@ package io.raceproof.controller.leader;
 
 import io.raceproof.controller.raft.NoLeaderException;
 import io.raceproof.controller.state.ControllerState;
+import io.raceproof.controller.state.Report;
 import io.raceproof.controller.state.RevisionTable;
 import io.raceproof.controller.state.StateCommand;
 import io.raceproof.protocol.cluster.DecisionStore;
@@ -12,12 +13,11 @@ import io.raceproof.protocol.finding.OutcomeKey;
 import io.raceproof.protocol.json.Json;
 import java.io.IOException;
 import java.time.Instant;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Replicates the owners' decisions. An entry of the configuration overrides a stored decision. */
 final class DecisionService implements DecisionStore {
@@ -39,11 +39,12 @@ final class DecisionService implements DecisionStore {
 
   @Override
   public List<OutcomeDecision> listDecisions() throws IOException {
-    Map<String, OutcomeDecision> decisions = new LinkedHashMap<>(configuration.get().decisions());
-    access
-        .readLinearizable(state -> state.getDecisions().listDecisions())
-        .forEach(stored -> decisions.putIfAbsent(stored.outcomeKey().getId(), stored));
-    return List.copyOf(decisions.values());
+    Configuration current = configuration.get();
+    return Stream.concat(
+            current.decisions().values().stream(),
+            access.readLinearizable(state -> state.getDecisions().listDecisions()).stream()
+                .filter(stored -> current.findDecision(stored.outcomeKey()).isEmpty()))
+        .toList();
   }
 
   @Override
@@ -58,40 +59,71 @@ final class DecisionService implements DecisionStore {
       throw new IllegalArgumentException(
           "decisions need controller state format 4; upgrade or remove the remaining voters first");
     }
-    OutcomeDecision configured = configuration.get().decisions().get(outcomeId);
-    if (configured != null && configured.decision() != decision) {
-      throw new IllegalArgumentException(
-          "the configuration decides outcome %s as %s; change or remove its entry under `decisions:`"
-              .formatted(outcomeId, Json.formatEnum(configured.decision())));
-    }
-    Optional<OutcomeKey> key = access.callLocked(state -> findOutcomeKey(state, outcomeId));
-    String target = RevisionTable.formatOutcomeTarget(outcomeId);
-    String action = decision + ":" + reason;
-    if (key.isPresent()) {
-      Instant now = access.callLocked(state -> coverage.getClusterTime());
-      revisions.commitOnce(
-          target,
-          action,
-          revision,
-          new StateCommand.SaveDecision(new OutcomeDecision(key.get(), decision, reason, now)));
-    } else if (decision == Decision.UNDECIDED) {
-      revisions.commitOnce(target, action, revision);
-    } else {
+    List<OutcomeKey> keys = access.callLocked(state -> listOutcomeKeys(state, outcomeId, decision));
+    checkConfiguration(outcomeId, keys, decision);
+    if (keys.isEmpty() && decision != Decision.UNDECIDED) {
       throw new NoSuchElementException(
           "no finding or stored decision has the outcome id " + outcomeId);
     }
+    String action = decision + ":" + reason;
+    Instant now = access.callLocked(state -> coverage.getClusterTime());
+    if (keys.stream().noneMatch(key -> key.getId().equals(outcomeId))) {
+      // The command is ordered among those on outcomeId too, and replaces the decision under it.
+      revisions.commitOnce(
+          RevisionTable.formatOutcomeTarget(outcomeId),
+          action,
+          revision,
+          access.callLocked(state -> state.getDecisions().findDecision(outcomeId)).stream()
+              .map(stored -> new OutcomeDecision(stored.outcomeKey(), Decision.UNDECIDED, "", now))
+              .map(StateCommand.SaveDecision::new)
+              .toArray(StateCommand[]::new));
+    }
+    for (OutcomeKey key : keys) {
+      revisions.commitOnce(
+          RevisionTable.formatOutcomeTarget(key.getId()),
+          action,
+          revision,
+          new StateCommand.SaveDecision(new OutcomeDecision(key, decision, reason, now)));
+    }
   }
 
-  private static Optional<OutcomeKey> findOutcomeKey(ControllerState state, String outcomeId) {
+  private void checkConfiguration(String outcomeId, List<OutcomeKey> keys, Decision decision) {
+    Configuration current = configuration.get();
+    Optional<OutcomeDecision> contradicted =
+        Stream.concat(
+                Stream.ofNullable(current.decisions().get(outcomeId)),
+                keys.stream().flatMap(key -> current.findDecision(key).stream()))
+            .filter(configured -> configured.decision() != decision)
+            .findFirst();
+    if (contradicted.isPresent()) {
+      throw new IllegalArgumentException(
+          "the configuration decides outcome %s as %s; change or remove its entry under `decisions:`"
+              .formatted(outcomeId, Json.formatEnum(contradicted.get().decision())));
+    }
+  }
+
+  /**
+   * Lists the keys under which {@code decision} is stored. A stored decision keeps its key, but a
+   * new acceptance covers only the targets of the reports that have {@code outcomeId}.
+   */
+  private static List<OutcomeKey> listOutcomeKeys(
+      ControllerState state, String outcomeId, Decision decision) {
+    List<OutcomeKey> reportKeys =
+        state.getReports().listReports().stream()
+            .filter(report -> report.hasOutcomeId(outcomeId))
+            .map(Report::getProof)
+            .map(proof -> state.hasFormat(5) ? proof.completeOutcomeKey() : proof.getOutcomeKey())
+            .distinct()
+            .toList();
     return state
         .getDecisions()
         .findDecision(outcomeId)
-        .map(OutcomeDecision::outcomeKey)
-        .or(
-            () ->
-                state.getReports().listReports().stream()
-                    .map(report -> report.getProof().getOutcomeKey())
-                    .filter(key -> key.getId().equals(outcomeId))
-                    .findFirst());
+        .filter(
+            stored ->
+                reportKeys.isEmpty()
+                    || decision != Decision.ACCEPTABLE
+                    || stored.decision() == Decision.ACCEPTABLE)
+        .map(stored -> List.of(stored.outcomeKey()))
+        .orElse(reportKeys);
   }
 }

@@ -106,23 +106,18 @@ record FindingPolicy(
    * when an earlier release described it.
    */
   private Optional<OutcomeDecision> findDecision(Report report) {
-    OutcomeKey key = report.getProof().getOutcomeKey();
-    return findDecisionForTargets(key)
+    OutcomeKey key = report.getProof().completeOutcomeKey();
+    return findDecision(key)
         .or(
             () ->
                 Optional.of(key)
                     .filter(OutcomeKey::hasUntestedRepair)
-                    .flatMap(untested -> findDecisionForTargets(untested.withoutUntestedRepair()))
+                    .flatMap(untested -> findDecision(untested.withoutUntestedRepair()))
                     .filter(
                         inherited ->
                             inherited.decision() != Decision.BUG
                                 || !isClosed(inherited.outcomeKey(), report.getGroupId())))
         .or(() -> findUnassessedDecision(report));
-  }
-
-  private Optional<OutcomeDecision> findDecisionForTargets(OutcomeKey key) {
-    return findDecision(key)
-        .or(() -> key.targets().isEmpty() ? Optional.empty() : findDecision(key.withoutTargets()));
   }
 
   /** A report without an assessment precedes all others of its group. */
@@ -155,9 +150,10 @@ record FindingPolicy(
   }
 
   private Optional<OutcomeDecision> findDecision(OutcomeKey key) {
-    String outcomeId = key.getId();
-    return Optional.ofNullable(configuration.decisions().get(outcomeId))
-        .or(() -> decisions.findDecision(outcomeId));
+    return configuration
+        .findDecision(key)
+        .or(() -> decisions.findDecision(key.getId()))
+        .or(() -> decisions.findDecision(key.withoutTargets().getId()));
   }
 
   private boolean isClosed(OutcomeKey key, String groupId) {

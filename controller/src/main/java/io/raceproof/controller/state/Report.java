@@ -80,6 +80,12 @@ public final class Report {
   @JsonInclude(JsonInclude.Include.NON_NULL)
   private @Nullable Long shownLinesHash;
 
+  /**
+   * Whether the shown proof has replaced one without targets, whose outcome id clients may hold.
+   */
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  private boolean targetsAdded;
+
   private Instant firstSeenAt;
   private Instant confirmedAt;
   private long occurrenceCount;
@@ -146,6 +152,23 @@ public final class Report {
               endpoints);
     }
 
+    /** Returns the outcome key with the targets that a proof of format 4 has only in its text. */
+    public OutcomeKey completeOutcomeKey() {
+      return assessment == null ? getOutcomeKey() : ShownTargets.completeKey(assessment, diagnosis);
+    }
+
+    /** A key without targets does not stand for one that lacks a target which its text names. */
+    private boolean isSameOutcome(ProofSummary other) {
+      return getOutcomeKey().isSameOutcome(other.getOutcomeKey())
+          && hasShownTargetsOf(other)
+          && other.hasShownTargetsOf(this);
+    }
+
+    private boolean hasShownTargetsOf(ProofSummary other) {
+      List<String> targets = getOutcomeKey().targets();
+      return targets.isEmpty() || targets.containsAll(other.completeOutcomeKey().targets());
+    }
+
     /** Whether {@code later} is no worse than this proof of an earlier release, at its place. */
     public boolean isUnassessedFormOf(ProofSummary later) {
       return assessment == null
@@ -189,8 +212,7 @@ public final class Report {
         return true;
       }
       return diagnosis.harm() == other.diagnosis.harm()
-          && ((assessment == null && other.assessment == null)
-              || getOutcomeKey().isSameOutcome(other.getOutcomeKey()))
+          && ((assessment == null && other.assessment == null) || isSameOutcome(other))
           && (endpoints.equals(other.endpoints)
               || witness.signature().equals(other.witness.signature()));
     }
@@ -280,6 +302,13 @@ public final class Report {
 
   public ProofSummary getProof() {
     return proof;
+  }
+
+  /** Whether {@code outcomeId} is this report's, with its targets or from before it had them. */
+  public boolean hasOutcomeId(String outcomeId) {
+    OutcomeKey key = proof.getOutcomeKey();
+    return Stream.of(targetsAdded ? key.withoutTargets() : key, proof.completeOutcomeKey())
+        .anyMatch(known -> known.getId().equals(outcomeId));
   }
 
   public List<BlobId> listBlobIds() {
@@ -620,6 +649,7 @@ public final class Report {
         occurrences.endWithdrawal();
       }
       announced &= !upgraded || added.diagnosis().severity().compareTo(getSeverity()) <= 0;
+      targetsAdded |= lacksTargetsOf(added);
       proof = added;
       proofLost = false;
       previewJobId = null;
@@ -634,10 +664,13 @@ public final class Report {
 
   /** Without targets, the shown proof would stand for the same call to every third party. */
   private boolean addsTargets(ProofSummary added) {
-    return proof.getOutcomeKey().targets().isEmpty()
-        && !added.getOutcomeKey().targets().isEmpty()
+    return lacksTargetsOf(added)
         && added.getStrength() >= proof.getStrength()
         && added.diagnosis().severity().compareTo(getSeverity()) >= 0;
+  }
+
+  private boolean lacksTargetsOf(ProofSummary added) {
+    return proof.getOutcomeKey().targets().isEmpty() && !added.getOutcomeKey().targets().isEmpty();
   }
 
   private boolean isStronger(int strength, Severity severity, Evidence evidence) {

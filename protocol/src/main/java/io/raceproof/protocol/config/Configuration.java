@@ -45,6 +45,12 @@ public record Configuration(
         .findFirst();
   }
 
+  /** Finds the entry for {@code key}, or else the entry without targets, which stands for any. */
+  public Optional<OutcomeDecision> findDecision(OutcomeKey key) {
+    return Optional.ofNullable(decisions.get(key.getId()))
+        .or(() -> Optional.ofNullable(decisions.get(key.withoutTargets().getId())));
+  }
+
   public Configuration withServices(Map<String, ServiceEntry> catalog) {
     return new Configuration(catalog, declarations, suppressions, reporting, decisions);
   }

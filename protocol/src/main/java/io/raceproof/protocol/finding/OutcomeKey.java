@@ -2,8 +2,10 @@ package io.raceproof.protocol.finding;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.raceproof.protocol.codec.Hashing;
+import io.raceproof.protocol.event.KeyPattern;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -41,6 +43,19 @@ public record OutcomeKey(
     this(shape, keyPattern, field, endpoints, List.of());
   }
 
+  /** The instances of one third party have one port, and names that differ only in digits. */
+  public static String formatHostTarget(String address) {
+    int portIndex = address.contains(":") ? address.lastIndexOf(':') : address.length();
+    return address.substring(0, portIndex).replaceAll("\\d+", "*") + address.substring(portIndex);
+  }
+
+  /** In a key whose entity another id selects, the request's word is more likely a kind of data. */
+  public static Optional<String> findKeyTarget(String key, String keyPattern) {
+    return Optional.of(KeyPattern.inferGlob(key))
+        .filter(glob -> glob.contains("*") && !glob.equals(keyPattern))
+        .map(glob -> KEY_TARGET_PREFIX + glob);
+  }
+
   /** Returns the id under which a decision is stored. Changing it would detach stored decisions. */
   public String getId() {
     long hash = 0;
@@ -75,6 +90,10 @@ public record OutcomeKey(
 
   public OutcomeKey withEndpoints(List<String> replacement) {
     return new OutcomeKey(shape, keyPattern, field, replacement, targets);
+  }
+
+  public OutcomeKey withTargets(List<String> replacement) {
+    return new OutcomeKey(shape, keyPattern, field, endpoints, replacement);
   }
 
   public OutcomeKey withoutTargets() {

@@ -59,22 +59,13 @@ public record Question(Comparison comparison, Violation violation) {
         List.of(),
         Stream.concat(
                 cells.stream().filter(cell -> !cell.isState()).map(Question::nameTarget),
-                findWordedKeys(firstResource, keyPattern).stream())
+                OutcomeKey.findKeyTarget(firstResource.replace(Tokens.NOISE, "0"), keyPattern)
+                    .stream())
             .toList());
   }
 
-  /** In a key whose entity another id selects, the request's word is more likely a kind of data. */
-  private static Optional<String> findWordedKeys(String key, String keyPattern) {
-    return Optional.of(KeyPattern.inferGlob(key.replace(Tokens.NOISE, "0")))
-        .filter(glob -> glob.contains("*") && !glob.equals(keyPattern))
-        .map(glob -> OutcomeKey.KEY_TARGET_PREFIX + glob);
-  }
-
-  /** The instances of one third party have one port, and names that differ only in digits. */
   private static String nameTarget(Cell call) {
-    String target = call.getKey().key().replaceFirst("^\\S* ([^/]*).*", "$1");
-    int portIndex = target.contains(":") ? target.lastIndexOf(':') : target.length();
-    return target.substring(0, portIndex).replaceAll("\\d+", "*") + target.substring(portIndex);
+    return OutcomeKey.formatHostTarget(call.getKey().key().replaceFirst("^\\S* ([^/]*).*", "$1"));
   }
 
   public String createText() {
