@@ -171,6 +171,7 @@ Each entry records one design decision or measurement: the problem, the options 
 - [Review of the tests that changed with the speed work and the report state](review-of-speed-and-report-tests.md)
 - [Review of the tests that changed after a593721b, and of the oracle's new rules](review-of-changed-tests.md)
 - [The testers' first cases on one build](all-finds-on-one-build.md)
+- [Upgrades from the four releases](release-upgrades.md)
 - [One pool for all tests](test-pool.md)
 - [One script starts every store](store-script.md)
 - [Known bugs without an entry of their own](remaining-rows.md)

@@ -5,8 +5,8 @@ The table has the bugs that were known at `16e159c7`, and all that were found in
 
 | State | Meaning | Rows |
 |---|---|---|
-| Fixed | The named test guards the fix | 289 |
-| Open | The named test or case is expected to fail, and a named command has shown the bug. A bug that is partly fixed is open, with what remains | 229 |
+| Fixed | The named test guards the fix | 292 |
+| Open | The named test or case is expected to fail, and a named command has shown the bug. A bug that is partly fixed is open, with what remains | 230 |
 | No possible fix | A journal entry shows that | 3 |
 | Scope | A [limit](../docs/limits.md) that breaks no promise | 11 |
 
@@ -563,6 +563,10 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | stores-11 | An oversell whose check is in a query's filter is `inconclusive` | Open | `open/stores/check-in-filter` | [lost-debit-without-a-report](bugs/lost-debit-without-a-report.md) |
 | stores-12 | An oversell that checks by one unique column and writes by another is `inconclusive` | Open | `open/stores/two-columns` | [lost-debit-without-a-report](bugs/lost-debit-without-a-report.md) |
 | stores-13 | A named secret stays in clear in a hash tag, a hash's field, an `hstore`, a table function, a CTE, a cipher call, a JSON search or an array filter | Fixed | `SecretsInKeysTest`, `SqlRedactionTest`, `MongoRedactionTest`, `finds/stores/leaks` | [secrets-behind-an-indirect-name](bugs/secrets-behind-an-indirect-name.md) |
+| releases-1 | A `decisions:` entry without `targets` does not override a stored decision | Fixed | `EarlierOutcomeKeyTest.entryWithoutTargetsOverridesAStoredDecision` | [outcome-keys-without-targets](bugs/outcome-keys-without-targets.md) |
+| releases-2 | An `outcome_id` that `16e159c7` posted gets 404 after the upgrade and a replay | Fixed | `EarlierOutcomeKeyTest.earlierIdDecidesOnlyItsOwnReportAfterAReplay` | [outcome-keys-without-targets](bugs/outcome-keys-without-targets.md) |
+| releases-3 | A new decision on a report of `16e159c7` silences double charges at another host | Open | `EarlierOutcomeKeyTest` (`unnamed-target`) | [outcome-keys-without-targets](bugs/outcome-keys-without-targets.md). Fixed if the report's text names the host, as a double charge's does. Otherwise the decision covers every host and key word |
+| releases-4 | An accepted oversell is `confirmed` again through its side effect | Fixed | `AcceptedOutcomeTest.acceptedOversellIsNoProofOfAnotherDifference` | [accepted-oversell-proves-a-side-effect](bugs/accepted-oversell-proves-a-side-effect.md) |
 
 ## Leads
 
