@@ -71,6 +71,9 @@ A further model reviewer, who wrote none of these changes, read each of them. It
 | `ShownHarmTest` | Two expected failures must now pass | Stricter |
 | `ChannelAdviceTest`, `RepairingWritesTest`, `RepartitioningTest`, `SeedingTest`, `ShardHostTest`, `PromiseCheckerTest`, `Workload` | Arguments and further cases. The former cases have their former values | As strict |
 | Fault test: `DecisionClient` | It records each refusal for the checker, instead of throwing or ignoring it | Stricter with delayed commands. Without them, an invalid write now fails the run at its end, by `decisions_are_accepted` |
+| `RedactionDigestTest` | A new digest, after mixed-case strings with scattered digits became secrets | As strict. The generator ran on both builds: 4 of 340,000 outputs differ, each where the new build replaces a `session` or an `invite` |
+| `ImplicitAccessIT` | A further route, whose events are checked apart. The count of computed keys is a sum of 4 instead of one entry of 1 | As strict: the sum is exact, and the route has three such scripts |
+| `ModelClient`, `ModelStore`, `PossibleRepairTest` | New operations and cases | As strict |
 | The harnesses of `connectors`, `messaging`, `newcomer`, `host` and `corpus/verify` | Options whose defaults keep the former checks | As strict |
 
 ## The oracle's rules since `16e159c7`
