@@ -5,3 +5,4 @@
 - **Cause:** `inspect` promises all of a bundle's content, for a review before sharing. It decoded Base64 only around JSON, XML, gzip and Java's serialization. Redaction and minimization also read it around forms, multipart bodies and plain text.
 - **Fix:** It shows the content of each run of Base64 that starts with readable text, beside that run. All 66 documents are then decoded.
 - **Test:** `BundleContentTest`, of which four cases failed before.
+- **Regression:** The first fix replaced the search for `eyJ`, and so missed JSON after a slash or a hyphen. A model tester found that (review-1), and both searches now run.

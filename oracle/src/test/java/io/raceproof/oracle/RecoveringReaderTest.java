@@ -113,14 +113,17 @@ class RecoveringReaderTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"manager", "clerk"})
-  void reproducesAStaleDocumentWhoseFirstFieldIsRight(String oldRole) {
+  @CsvSource({"manager, false", "clerk, false", "manager, true"})
+  void reproducesAStaleDocumentWhoseFirstFieldIsRight(String oldRole, boolean validates) {
     Function<ModelClient, String> page =
         client -> {
           String document = client.get("permissions:a7");
           if (document == null) {
             document = "{\"id\":\"a7\",\"role\":\"" + client.get("role:a7") + "\"}";
             client.set("permissions:a7", document);
+          } else if (validates) {
+            String role = client.get("role:a7");
+            document = document.contains(role) ? document : role;
           }
           return document.contains("manager") ? "allowed" : "forbidden";
         };
@@ -138,7 +141,7 @@ class RecoveringReaderTest {
                     })),
             false);
 
-    assertThat(isReproduced(laboratory)).isTrue();
+    assertThat(isReproduced(laboratory)).isEqualTo(!validates);
   }
 
   private static String readTotal(ModelClient client, boolean validates, String unit) {

@@ -18,6 +18,11 @@ import java.util.stream.LongStream;
 public final class ClusterClock implements Scheduler {
   private static final long PEER_TIMEOUT_MICROS = 10_000_000;
   private static final long SYNCHRONIZATION_TIMEOUT_MICROS = 5_000_000;
+
+  /** A clock this far from its only peer's waits longer for a third to decide between them. */
+  private static final long MIN_DISPUTED_SPREAD_MICROS = 10_000_000;
+
+  private static final long DISPUTE_TIMEOUT_MICROS = 600_000_000;
   private static final long MAX_DRIFT_PARTS_PER_MILLION = 100;
 
   /**
@@ -138,8 +143,9 @@ public final class ClusterClock implements Scheduler {
             2 * offsetMicros - other.minMicros - upper.minMicros,
             other.maxMicros + upper.maxMicros - 2 * offsetMicros);
     joinedMicros = collectorCount == 0 ? now : joinedMicros;
+    boolean disputed = measured.size() == 1 && spreadMicros >= MIN_DISPUTED_SPREAD_MICROS;
     agreed |=
-        now - joinedMicros >= SYNCHRONIZATION_TIMEOUT_MICROS
+        now - joinedMicros >= (disputed ? DISPUTE_TIMEOUT_MICROS : SYNCHRONIZATION_TIMEOUT_MICROS)
             || (collectorCount > 0
                 && measured.stream().filter(this::agreesWith).count() >= collectorCount / 2);
   }

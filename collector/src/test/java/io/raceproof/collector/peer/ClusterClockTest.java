@@ -160,6 +160,25 @@ class ClusterClockTest {
   }
 
   @Test
+  void collectorThatRestartsFarFromItsOnlyPeerAwaitsAThird() {
+    addHosts(0, 0, 0);
+    runTicks(5, LATENCY_MICROS);
+    Host absent = hosts.remove(2);
+    Host restarted = new Host(HOUR_MICROS);
+    restarted.id = hosts.get(1).id;
+    hosts.set(1, restarted);
+
+    runTicks(600, LATENCY_MICROS);
+    assertThat(restarted.clock.isSynchronized()).isFalse();
+    assertThat(hosts.get(0).clock.isSynchronized()).isTrue();
+
+    hosts.add(absent);
+    runTicks(5, LATENCY_MICROS);
+    assertThat(restarted.clock.isSynchronized()).isTrue();
+    assertThat(Math.abs(restarted.measureError())).isLessThan(2 * LATENCY_MICROS);
+  }
+
+  @Test
   void twoDistantClocksReportTheirSpread() {
     addHosts(0, HOUR_MICROS);
 

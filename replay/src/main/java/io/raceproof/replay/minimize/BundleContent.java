@@ -29,7 +29,10 @@ import java.util.stream.Stream;
 
 /** Renders all of a bundle as JSON in which no recorded value is still encoded. */
 public final class BundleContent {
-  /** Base64 that no format unwraps, such as a form's, or the claims of a JWT in a header. */
+  /** Base64 of JSON, also after a delimiter that is in the alphabet, as in a path. */
+  private static final Pattern EMBEDDED_JSON = Pattern.compile("\\beyJ[\\w-]{9,}");
+
+  /** Other Base64 that no format unwraps, such as a form's. */
   private static final Pattern BASE64_RUN = Pattern.compile("[\\w+/-]{12,}={0,2}");
 
   private BundleContent() {}
@@ -97,13 +100,13 @@ public final class BundleContent {
     }
     String text = ((Document.Text) document).text();
     List<Object> embedded =
-        BASE64_RUN
-            .matcher(text)
-            .results()
+        Stream.of(EMBEDDED_JSON, BASE64_RUN)
+            .flatMap(pattern -> pattern.matcher(text).results())
             .map(match -> match.group().getBytes(StandardCharsets.US_ASCII))
             .filter(run -> Base64Format.startsReadableContent(run, 0))
             .flatMap(run -> Stream.ofNullable(Base64Format.decodeText(run, 0, run.length)))
             .map(content -> decodeBytes(Bytes.wrap(content)))
+            .distinct()
             .toList();
     return embedded.isEmpty() ? text : Map.of(text, embedded);
   }

@@ -10,6 +10,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class BundleContentTest {
   @ParameterizedTest
+  @ValueSource(strings = {"/unsubscribe/%s", "/u/%s/confirm", "cursor-%s"})
+  void decodesJsonAfterADelimiterOfTheAlphabet(String format) {
+    Bytes text = Bytes.ofUtf8(format.replace("%s", "eyJ1c2VyIjoiYW5uIHNtaXRoIn0"));
+
+    assertThat(BundleContent.decodeBytes(text)).asString().contains("ann smith");
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {
         "user=ann&note=late+delivery",

@@ -492,7 +492,10 @@ public record Healing(Comparison comparison) {
       if (!actual.isWritten(cell)
           && actual.listDifferences(expected).stream()
               .anyMatch(other -> other.getKey().equals(cell.getKey()))) {
-        return true;
+        boolean usesOnlyCopy =
+            actual.streamEvents().noneMatch(event -> event.kind() == EventKind.CALL)
+                && actual.streamAccesses().allMatch(use -> use.getKey().equals(cell.getKey()));
+        return usesOnlyCopy || Probes.haveOtherAnswers(actual, expected);
       }
       Set<String> storedWords =
           expected
