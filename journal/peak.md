@@ -287,3 +287,9 @@ Not fixed, because no budget remained to test a change of the queue at this size
 
 A rebuild now reaches back to the oldest waiting anomaly, and lost events of a possible repairer now veto a report. At full size, anomalies wait for minutes. Do windows stay timely after a zone's loss, and are deep bugs still reported?
 Only 400 services keep such a queue. Twelve collectors with the peak's events each, mostly generated, suffice.
+
+### Answer
+
+**Yes.** `86b54003` ran with 700 checkouts/s in 2.1 million events/s, for 44 core-hours. A zone with four collectors was cut off for 90 s, and held no emitter.
+No window was incomplete, and all were timely again after 10 s. All eight bugs that a proof covers were reported, after 44 to 207 s, and four of them began during the cut. None of 16 correct flows was.
+Generated events are cheap to analyze, so the longer rebuild's cost at the peak remains unknown.
