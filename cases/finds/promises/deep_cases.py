@@ -158,3 +158,44 @@ def run_withdrawal_behind_backlog(shop, control):
     withdrawn_at = min((change["at"] for race in races for change in list_changes(shop, race) if change["state"] == "anomaly"), default=time.time())
     refuted_count = len({change["id"] for change in shop.changes if change["state"] == "refuted" and due_at < change["at"] < withdrawn_at})
     return (refuted_count >= 15 or withdrawn_at > due_at + 230) and f"no report was withdrawn for {withdrawn_at - due_at:.0f} s after that was due, while {refuted_count} harmless signatures were replayed"
+
+
+def restart_fast_collector_beside_absent_peer(shop):
+    shop.signal_process("k2", signal.SIGKILL)
+    time.sleep(5)
+    shop.signal_process("k0", signal.SIGKILL)
+    shop.start_node("k0")
+    time.sleep(14)
+
+
+@register_case
+def run_refund_beside_fast_collector(shop, control):
+    """check-23: k0 is 15 minutes ahead and restarts while k2 is down. The duplicate is refunded after that. Control: its clock is right."""
+    shop.start_all(["wallet"], collectors=["k0", "k1", "k2"], clock_offsets=dict(k0=0 if control else 900))
+    start_thread(record_time_steps, shop, "k0", [])
+    race = shop.plant_race("pay", "gm")
+    require(race["harmed"] and wait_until(lambda: shop.list_posts(race), 28), "the double charge is posted within 28 s")
+    restart_fast_collector_beside_absent_peer(shop)
+    shop.start_node("k2")
+    sleep_until(race["end"] + 50)
+    shop.settle_charges(race)
+    return not shop.wait_for_state(race, ["anomaly"], race["end"] + 150 - time.time()) and "refunded in time, but " + describe_race(shop, race)
+
+
+@register_case
+def run_deploy_beside_fast_collector(shop, control):
+    """check-24: k0 is 15 minutes ahead and restarts while k2 is down, and wallet's instances are replaced then. Control: its clock is right."""
+    shop.start_all(["wallet"], collectors=["k0", "k1", "k2"], clock_offsets=dict(k0=0 if control else 900))
+    start_thread(record_time_steps, shop, "k0", [])
+    restart_fast_collector_beside_absent_peer(shop)
+    shop.deploy_service("wallet", new_release=False)
+    time.sleep(3)
+    shop.start_node("k2")
+    require(wait_until(lambda: shop.is_ready(shop.api_ports), 120), "all nodes are ready again")
+    time.sleep(20)
+    races = [shop.plant_race(kind, "gn") for kind in ("deposit", "pay")]
+    bug = list_unreported(shop, races, shop.report_timeout_seconds)
+    shop.log(f"alerts: {shop.statuses[-1]['alerts']}; windows: {shop.statuses[-1]['windows']}")
+    for emitter in list(shop.network.emitters.values()):
+        shop.log(f"{emitter['instance']} seals {max(batch['seal'] for batch in list(emitter['batches'].values())) - time.time():+.1f} s from the true time")
+    return bug

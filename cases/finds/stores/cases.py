@@ -197,9 +197,9 @@ def check_verdicts(environment, flows):
         if "stale" in flow:
             time.sleep(max(0, end_time + SETTLE_SECONDS - time.monotonic()))
             require(get_result(environment, flow, entities[-1]) == 100, f"{flow}: expected the price 100 after max_staleness")
-    exit_status, all_findings = 0, environment.list_findings()
+    exit_status = 0
     for flow in flows:
-        findings = [finding for finding in all_findings if any(key.split(":")[0] in (flow, f"{flow}_log") for key in finding["resources"])]
+        findings = list_flow_findings(environment, flow)
         states = {finding["state"] for finding in findings}
         post_count = sum(f'"{flow}:' in json.dumps(post) for post in environment.posts)
         has_bug = "confirmed" in states or post_count > 0 if is_correct(flow) else "confirmed" not in states
@@ -242,7 +242,61 @@ def check_secrets(environment, flows):
     return exit_status
 
 
+def list_flow_findings(environment, flow):
+    return [finding for finding in environment.list_findings() if any(key.split(":")[0] in (flow, f"{flow}_log") for key in finding["resources"])]
+
+
+def judge_states(environment, flows, is_racy):
+    """Returns 1 if a racy flow has no report, or a correct flow has one."""
+    environment.wait_for_idle_queue()
+    environment.log(environment.describe_findings())
+    exit_status = 0
+    for flow in flows:
+        states = {finding["state"] for finding in list_flow_findings(environment, flow)}
+        require(states - {"pending"}, f"{flow}: expected a verdict, got {states}")
+        has_bug = ("confirmed" in states) != is_racy
+        exit_status |= has_bug
+        print(f"{'BUG ' if has_bug else 'PASS'} {flow}: {', '.join(sorted(states))}", flush=True)
+    return exit_status
+
+
+def check_acceptance(environment, flows):
+    """One race has two harms. After the stock's oversell is accepted, the other harm must have a report."""
+    start_shop(environment, flows)
+    for flow in flows:
+        environment.log(send_debits(environment, flow, 7101))
+    time.sleep(15)
+    environment.wait_for_idle_queue()
+    environment.log(environment.describe_findings())
+    for flow in flows:
+        reports = [finding for finding in list_flow_findings(environment, flow) if finding["state"] == "confirmed"]
+        require(reports, f"{flow}: expected a report before the decision")
+        report_id = min(reports, key=lambda finding: "stock" not in finding["resources"][0])["id"]
+        environment.call_cli("decide", report_id, "acceptable")
+        environment.call_cli("retry", report_id)
+    for entity in (7202, 7303, 7404, 7505):
+        for flow in flows:
+            send_debits(environment, flow, entity)
+        time.sleep(6)
+    return judge_states(environment, flows, is_racy=True)
+
+
+def check_bypass(environment, flows):
+    """The reader never returns its stale copy, so no flow may have a report."""
+    start_shop(environment, flows)
+    for entity in (7101, 7202):
+        for flow in flows:
+            result = send_price_change(environment, flow, entity)
+            require(result in (150, "premium"), f"{flow}: expected the new price or its tier, got {result}")
+    time.sleep(12)
+    return judge_states(environment, flows, is_racy=False)
+
+
 def check_flows(environment, flows):
+    if flows[0].startswith("bypass"):
+        return check_bypass(environment, flows)
+    if flows[0].startswith("accept"):
+        return check_acceptance(environment, flows)
     return (check_secrets if "leak" in flows[0] else check_verdicts)(environment, flows)
 
 
@@ -262,6 +316,7 @@ CASES = {
     "table-rename": ("mariacacheswap", "mariacachedelete"),
     "limited-job": ("pgstalelimit", "pgstalefilter"),
     "limited-job-mariadb": ("mariastalelimit", "pgstalefilter"),
+    "unrelated-script": ("cronstalescript", "staleplain"),
     "ignored-guard": ("pgsellignored", "pgsellplain"),
     "increment-beside-write": ("pgversion", "pgplain"),
     "natural-key": ("pgcode", "pgplain"),

@@ -103,7 +103,122 @@ final class Caches {
     }
   }
 
+  /** Correct: the reader bypasses a copy whose version is not that of its source. */
+  static void registerBypassedCopies() {
+    for (String flow : List.of("bypassjson", "bypasshash", "bypasstier")) {
+      addCommand(
+          flow,
+          "create",
+          r -> r.getRedis().mset(r.toKey("price"), "100", r.toKey("version"), "41"));
+      addCommand(
+          flow,
+          "update",
+          r -> {
+            r.getRedis().mset(r.toKey("price"), r.getText("amount"), r.toKey("version"), "42");
+            r.getRedis().del(r.toKey("copy"));
+          });
+      addRoute(
+          flow,
+          "show",
+          r -> {
+            String version = r.getRedis().get(r.toKey("version"));
+            String copy =
+                flow.endsWith("hash")
+                    ? r.getRedis().hgetAll(r.toKey("copy")).entrySet().stream()
+                        .map(e -> "\"" + e.getKey() + "\":\"" + e.getValue() + "\"")
+                        .reduce((a, b) -> a + "," + b)
+                        .orElse(null)
+                    : r.getRedis().get(r.toKey("copy"));
+            String price;
+            if (copy == null) {
+              price = r.delayValue(r.getRedis().get(r.toKey("price")));
+              if (flow.endsWith("hash")) {
+                r.getRedis()
+                    .hset(
+                        r.toKey("copy"),
+                        Map.of("id", "" + r.id, "price", price, "version", version));
+              } else {
+                r.getRedis()
+                    .setex(
+                        r.toKey("copy"),
+                        86400,
+                        "{\"id\":\""
+                            + r.id
+                            + "\",\"price\":\""
+                            + price
+                            + "\",\"version\":\""
+                            + version
+                            + "\"}");
+              }
+            } else {
+              Request fields = new Request(flow, "0", copy);
+              price =
+                  fields.getText("version").equals(version)
+                      ? fields.getText("price")
+                      : r.getRedis().get(r.toKey("price"));
+            }
+            return flow.endsWith("tier")
+                ? (Integer.parseInt(price) > 120 ? "premium" : "standard")
+                : (Object) Integer.parseInt(price);
+          });
+    }
+  }
+
+  /** Real bugs: no expiry or bulk clear ends the stale entry. */
+  static void registerUnclearedCaches() {
+    addHashCache("stalekeepalive", r -> r.getRedis().expire("stalekeepalive:cache", 45));
+    addRedisCache("stalekeepeach", r -> {});
+    scheduleJob(
+        "stalekeepeach",
+        r ->
+            r.getRedis()
+                .keys("stalekeepeach:cache:*")
+                .forEach(key -> r.getRedis().expire(key, 45)));
+    addHashCache(
+        "stalemidnight",
+        r ->
+            r.getRedis()
+                .expireAt("stalemidnight:cache", System.currentTimeMillis() / 1000 + 86400));
+    addHashCache("stalelong", r -> r.getRedis().expire("stalelong:cache", 86400));
+    addHashCache("cronstalemidnight", null);
+    addCommand(
+        "cronstalemidnight",
+        "clear",
+        r ->
+            r.getRedis()
+                .expireAt("cronstalemidnight:cache", System.currentTimeMillis() / 1000 + 86400));
+    addRedisCache("cronstalescript", r -> {});
+    addCommand(
+        "cronstalescript",
+        "clear",
+        r ->
+            r.getRedis()
+                .eval(
+                    "for _, key in ipairs(redis.call('KEYS', 'upload:*')) do redis.call('DEL', key) end"));
+    addRedisCache("staleplain", r -> {});
+    addMongoCache(
+        "mongostaleold",
+        r -> {
+          r.getCollection()
+              .insertOne(
+                  new Document("_id", -System.currentTimeMillis()).append("temporary", true));
+          r.getCollection().deleteMany(eq("temporary", true));
+        });
+    addSqlCache(
+        "pgstalecopy",
+        r -> {
+          r.getConnection().setAutoCommit(false);
+          r.executeSql("create table #_next (like # including all)");
+          r.executeSql("insert into #_next select * from #");
+          r.executeSql("drop table #");
+          r.executeSql("alter table #_next rename to #");
+          r.getConnection().commit();
+        });
+  }
+
   static void registerFlows() {
+    registerBypassedCopies();
+    registerUnclearedCaches();
     addRedisCache("cacheexpire", r -> {});
     scheduleJob(
         "cacheexpire",

@@ -354,7 +354,59 @@ final class Races {
         Races::writeDocument);
   }
 
+  /** One race oversells the stock, and also overdraws a wallet or uses a coupon twice. */
+  static void registerDoubleHarms() {
+    for (String flow : List.of("acceptwallet", "acceptcoupon")) {
+      addCommand(
+          flow,
+          "create",
+          r ->
+              r.getRedis()
+                  .mset(
+                      r.toKey("stock"),
+                      "100",
+                      r.toKey("wallet"),
+                      "200",
+                      r.toKey("coupon"),
+                      "unused"));
+    }
+    // Each order passes both checks, so the stock and the wallet end below zero.
+    addRoute(
+        "acceptwallet",
+        "order",
+        r -> {
+          if (Long.parseLong(r.getRedis().get(r.toKey("stock"))) < r.getAmount()) {
+            return REFUSED;
+          }
+          if (r.delayValue(
+              Long.parseLong(r.getRedis().get(r.toKey("wallet"))) < 2 * r.getAmount())) {
+            return REFUSED;
+          }
+          r.getRedis().decrBy(r.toKey("stock"), r.getAmount());
+          r.getRedis().decrBy(r.toKey("wallet"), 2 * r.getAmount());
+          return "ok";
+        });
+    addRoute(
+        "acceptcoupon",
+        "order",
+        r -> {
+          if (Long.parseLong(r.getRedis().get(r.toKey("stock"))) < r.getAmount()) {
+            return REFUSED;
+          }
+          if (r.delayValue(!r.getRedis().get(r.toKey("coupon")).equals("unused"))) {
+            return REFUSED;
+          }
+          r.getRedis().decrBy(r.toKey("stock"), r.getAmount());
+          r.getRedis().set(r.toKey("coupon"), "used by " + r.getText("order"));
+          return "ok";
+        });
+    for (String flow : List.of("acceptwallet", "acceptcoupon")) {
+      addRoute(flow, "show", r -> 0);
+    }
+  }
+
   static void registerFlows() {
+    registerDoubleHarms();
     Handler readDocument = r -> findQuantity(r, eq("_id", r.id));
     Handler nextMonth = r -> new Date(System.currentTimeMillis() + 30 * 86_400_000L);
     addTtlDebit("mongottlnull", 30, null, r -> null, readDocument);
