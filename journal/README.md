@@ -66,6 +66,7 @@ Each entry records one design decision or measurement: the problem, the options 
 ## Controller
 
 - [Controller recovery](controller-recovery.md)
+- [The restores scenario](restores-under-load.md)
 - [Blobs and bulk reads on the leader](controller-blobs.md)
 - [Replay scheduling](replay-scheduling.md)
 - [The indexed replay queue](replay-queue.md)

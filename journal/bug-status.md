@@ -5,12 +5,12 @@ The table has the bugs that were known at `16e159c7`, and all that were found in
 
 | State | Meaning | Rows |
 |---|---|---|
-| Fixed | The named test guards the fix | 292 |
-| Open | The named test or case is expected to fail, and a named command has shown the bug. A bug that is partly fixed is open, with what remains | 230 |
+| Fixed | The named test guards the fix | 297 |
+| Open | The named test or case is expected to fail, and a named command has shown the bug. A bug that is partly fixed is open, with what remains | 234 |
 | No possible fix | A journal entry shows that | 3 |
 | Scope | A [limit](../docs/limits.md) that breaks no promise | 11 |
 
-71 open rows have no failing test, case or command. 24 of those are W rows: gaps in the checks, and single failures that did not recur. Some rows are duplicates, and the README's [known issues](../README.md#known-issues) merge them.
+81 open rows have no failing test, case or command: those whose test is "None", T6, whose tests pass, and W1 and W5, whose commands have not run. 26 of them are W rows: gaps in the checks, and single failures that did not recur. Some rows are duplicates, and the README's [known issues](../README.md#known-issues) merge them.
 
 | Ids | Origin |
 |---|---|
@@ -567,6 +567,15 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | releases-2 | An `outcome_id` that `16e159c7` posted gets 404 after the upgrade and a replay | Fixed | `EarlierOutcomeKeyTest.earlierIdDecidesOnlyItsOwnReportAfterAReplay` | [outcome-keys-without-targets](bugs/outcome-keys-without-targets.md) |
 | releases-3 | A new decision on a report of `16e159c7` silences double charges at another host | Open | `EarlierOutcomeKeyTest` (`unnamed-target`) | [outcome-keys-without-targets](bugs/outcome-keys-without-targets.md). Fixed if the report's text names the host, as a double charge's does. Otherwise the decision covers every host and key word |
 | releases-4 | An accepted oversell is `confirmed` again through its side effect | Fixed | `AcceptedOutcomeTest.acceptedOversellIsNoProofOfAnotherDifference` | [accepted-oversell-proves-a-side-effect](bugs/accepted-oversell-proves-a-side-effect.md) |
+| check-20 | `inspect` leaves Base64 around forms, multipart bodies and plain text encoded | Fixed | `BundleContentTest` | [inspect-left-base64-encoded](bugs/inspect-left-base64-encoded.md) |
+| check-21 | Unexplained: `ReleaseArchiveIT` failed once in a full run | Open | None | Its log was not kept, and about 30 later runs of it and of the demo passed. The demo's rerun of the fix may have exceeded its 240 s, as a tester saw under load before [random-branch-in-every-rerun](bugs/random-branch-in-every-rerun.md) was fixed. Or another process took a port that `bin/fleet plan` releases before `run` binds it |
+| check-22 | `inspect` leaves Base64 of JSON encoded after a slash or a hyphen | Fixed | `BundleContentTest` | A regression of the fix for check-20. [inspect-left-base64-encoded](bugs/inspect-left-base64-encoded.md) |
+| check-23 | A refunded duplicate stays a report if a collector with a wrong clock restarts beside an absent one | Fixed | `ClusterClockTest`, `finds/promises/refund-beside-fast-collector` | [wrong-clock-after-a-restart](bugs/wrong-clock-after-a-restart.md) |
+| check-24 | An instance that starts during that restart takes the wrong time, and later races have no finding | Fixed | `ClusterClockTest`, `finds/promises/deploy-beside-fast-collector` | [wrong-clock-after-a-restart](bugs/wrong-clock-after-a-restart.md) |
+| check-25 | A stale cache is only an anomaly beside an unrelated cleanup script without arguments, or a refreshed expiry | Open | `open/stores/unrelated-script`, `open/stores/refreshed-expiry` | A regression of the fix for stores-2 and -3. [unrelated-clear-vetoes-a-report](bugs/unrelated-clear-vetoes-a-report.md) |
+| check-26 | An accepted oversell covers an overdrawn wallet or a coupon's second use in the same race | Open | `open/stores/accepted-oversell` | [accepted-oversell-covers-a-second-harm](bugs/accepted-oversell-covers-a-second-harm.md) |
+| check-27 | A correct cache whose reader bypasses a stale copy is reported | Fixed | `RecoveringReaderTest`, `finds/stores/bypassed-copy` | A regression of the fix for repairs-13. [stale-document-with-a-right-field](bugs/stale-document-with-a-right-field.md) |
+| check-28 | A token of under 20 characters, or a UUID, stays in clear as a field of a Redis hash | Open | None | What the fix for stores-13 leaves. [secrets-behind-an-indirect-name](bugs/secrets-behind-an-indirect-name.md) |
 
 ## Leads
 
@@ -576,7 +585,7 @@ These are suspicions from reading the code, or single observations without a con
 |---|---|
 | Clocks | Double charges through a caller whose clock is 200 s ahead, before it has reached a collector, were `incomplete` without a named emitter (`unsynchronized-caller` of `cases/finds/history`, one run) |
 | Clocks | A new leader commits its own time for 3 s. If that is hours ahead, `ClassHistory.lastReplayMillis` should postpone a class's next replay as long |
-| Clocks | An emitter whose first probe reaches a wrong collector that has agreed by timeout (`ClusterClock`) takes its time, and cannot go back |
+| Clocks | An emitter whose first probe reaches a wrong collector that has agreed by timeout (`ClusterClock`) takes its time, and cannot go back. After check-24, that should need a collector that reaches no peer, or only one for ten minutes |
 | Findings | An `incomplete` finding of two slow requests has no `resources`, so it names no key (three runs) |
 | Findings | A `refuted` finding was `incomplete` for 5 s after a collector's restart, and named acknowledged batches as missing (once) |
 | Collectors | Repairs slow to a quarter on busy collectors (`Replicator`), which could explain W23 |

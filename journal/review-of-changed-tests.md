@@ -76,6 +76,18 @@ A further model reviewer, who wrote none of these changes, read each of them. It
 | `ModelClient`, `ModelStore`, `PossibleRepairTest` | New operations and cases | As strict |
 | The harnesses of `connectors`, `messaging`, `newcomer`, `host` and `corpus/verify` | Options whose defaults keep the former checks | As strict |
 
+## A fourth review, up to `a5d37089`
+
+A further model reviewer, who wrote none of these changes, read every changed line of an existing test since `fcc82b30`, and ran none of the tests. It agrees with the third review's verdicts on `RecheckTest`, `ImplicitAccessIT` and `DecisionClient`, and adds these.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `RecoveringReaderTest` | The test of a stale document has a third case, whose reader validates its copy and must not be reproduced | As strict: the two former cases keep their code and expectation. The new case also accepts an undecided result, and `finds/stores/bypassed-copy` any verdict but a report |
+| `ClusterClockTest`, `BundleContentTest` | One new test each | As strict |
+| `SimulatedCollector`, `ModelLaboratory` | A delay of receipts that defaults to 0, and a method of the laboratory's interface | As strict |
+| `ImplicitAccessIT` | The sum of 4, as above | The total is exact. It no longer shows that the former script is the one that is counted |
+| Fault test: `DecisionCheck` | The rule `decisions_are_accepted` | Stricter than at `fcc82b30`. Only a run of over 50 authorized writes needs an acknowledged one |
+
 ## The oracle's rules since `16e159c7`
 
 None names an application, a key or a route of the corpus or the cases. These assume a convention, or what an owner accepts. A consequence without a named test or case is from reading.

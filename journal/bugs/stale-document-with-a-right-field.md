@@ -10,7 +10,7 @@
 
 ## The first fix reported a correct cache
 
-- **Found by:** a model tester of that fix (review-6). A reader that compared a cached hash's version with its source, and bypassed a stale copy without rewriting it, got a report.
+- **Found by:** a model tester of that fix (check-27). A reader that compared a cached hash's version with its source, and bypassed a stale copy without rewriting it, got a report.
 - **Cause:** The fix ignored the answers, although they were equal.
 - **Fix:** A reader that also uses another key or a call shows the difference only by its answer.
 - **Test:** the third case of the same test, which was written with this fix. The tester's three flows are `benign` again.

@@ -14,6 +14,6 @@
 
 - **Rejected.** An access for every unchecked `EXPIRE` would pair all endpoints that renew a session, and make each of them a repair. A write of `*` by every script that lists keys would make a per-user logout a repair of all keys.
 - **Cost.** About 80 more bytes for each entry that uses Redis. A request's flush that has an example delays reports on its database by up to 64 s.
-  A job that swaps a table now runs in the sandbox, which keeps the schema that it leaves. A stale cache whose entry a job changes for another reason is an anomaly.
+  A job that swaps a table now runs in the sandbox, which keeps the schema that it leaves. A stale cache whose entry a job changes for another reason is an anomaly. So is one [beside an unrelated script or a refreshed expiry](unrelated-clear-vetoes-a-report.md).
 - **Remains.** A consumer's or request's `EXPIRE` is no repair after a read of the key, or if it is over 60 s and within a larger `max_staleness`. A request's script that takes a prefix and appends `*` itself has no access. A request's pattern with an id counts only where `*` stands for one segment.
 - **Test.** `ImplicitAccessIT`, `IndirectRepairTest`, `PossibleRepairTest`, `ExampleServiceTest`, `SqlClassifierTest`, `SeedingTest`, and the groups `finds/stores`.

@@ -16,11 +16,11 @@
 - **Fix:** A node has one reading.
 - **Test:** `ClusterClockTest.restartedCollectorHasOneVote`.
 
-## A timeout instead of agreement (review-2, review-3)
+## A timeout instead of agreement (check-23, check-24)
 
 - **How it showed:** A model tester of those fixes restarted the wrong collector beside an absent one. Both symptoms returned.
 - **Cause:** With one peer, it agreed with nobody, and counted as synchronized after 5 s. It then gave its time to the leader and to new emitters.
 - **Fix:** A collector that is 10 s or more from its only peer waits up to ten minutes for a third. Meanwhile it tells nobody the time.
 - **Cost:** A new cluster of two such collectors accepts no emitter for those ten minutes. Its uncertainty would exceed any race anyway.
-- **Test:** `ClusterClockTest.collectorThatRestartsFarFromItsOnlyPeerAwaitsAThird`.
+- **Test:** `ClusterClockTest.collectorThatRestartsFarFromItsOnlyPeerAwaitsAThird`. The cases `refund-beside-fast-collector` and `deploy-beside-fast-collector` pass.
 - **Still open:** Emitters that have followed a majority of wrong clocks return by under a second per second, without an alert.
