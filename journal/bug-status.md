@@ -470,7 +470,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | check-13 | No test covers the choice of the leader's bulk queues, `CpuSaturation`, or the analysis backlog's bound in seconds | Open | None | [review-of-controller-tests](review-of-controller-tests.md). `BulkRoutesTest` and `CpuMeasurementTest` cover the first two. The bound in seconds remains |
 | check-14 | A reader's probe that gets no response gives a false report | Fixed | `ProbeRunnerTest` | [unanswered-probe](bugs/unanswered-probe.md) |
 | check-15 | A run may end while a process opens its first store connection | Fixed | `LocalTestbedIT` | [run-ends-during-a-server-start](bugs/run-ends-during-a-server-start.md) |
-| check-16 | A real bug, `artworkreferences`, was refuted in one of two runs | Fixed | `AmbiguousCountersTest` | [ambiguous-counter-seed](bugs/ambiguous-counter-seed.md). The cause of that run is inferred |
+| check-16 | A real bug, `artworkreferences`, was refuted in one of two runs | Fixed | `AmbiguousCountersTest`, `SlowIncrementIT` | [ambiguous-counter-seed](bugs/ambiguous-counter-seed.md). The causes of the live runs are inferred |
 | check-17 | At a load average near 300, late batches left 16 of 45 bugs `incomplete` | Open | `corpus/verify --set 5` | [late-seals-on-saturated-cores](bugs/late-seals-on-saturated-cores.md). Two multipliers are fixed (`TimeSlicerTest`, `EmitterSessionTest`). The CPU time of a cold start remains |
 | upgrades-1 | A fixed report is reopened and posted if the callee that fixed it cannot start | Fixed | `SliceSearchTest`, `finds/rollout/callee-refused-pull`, `finds/rollout/callee-start-failure`, `finds/rollout/hung-registry` | [rerun-with-a-stubbed-callee](bugs/rerun-with-a-stubbed-callee.md) |
 | upgrades-2 | Accepting one outcome marks another harm of the same run `fixed` | Fixed | `AcceptedOutcomeTest`, `finds/operator/accepted-bonus-fixes-loss` | [accepted-outcome-hides-harm](bugs/accepted-outcome-hides-harm.md) |

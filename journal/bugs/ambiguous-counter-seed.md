@@ -6,3 +6,10 @@
 - **Fix:** If two increments cancel out and were in flight together, a harmless search is repeated from the other start value. A harm there is `inconclusive`, because a bundle derives its seed from the recording again.
 - **Test:** `AmbiguousCountersTest` covers only which counters are ambiguous. The repeated search was checked once, on the witness above.
 - **Cost:** One more search for such a pair.
+
+## The increment that is sent first and executes second
+
+- **How it showed:** The flow was `refuted` again, once in two runs of set 6. Its candidate was gone, so a recorded one was replayed with random times that fit its results. Five of 21 were `refuted`, all with an `INCR` that was sent before the other request started.
+- **Cause:** The repeated search had the right start value, but kept the order "the `INCR`, then the other request", which only a write in flight suggests. The search without such orders had the wrong start value. Neither combined both.
+- **Fix:** The repeated search omits those orders. The five are `inconclusive`, and none of 78 further draws was `refuted`: 40 were reproduced.
+- **Test:** `SlowIncrementIT`, which gave `refuted` before.

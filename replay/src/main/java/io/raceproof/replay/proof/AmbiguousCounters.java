@@ -6,6 +6,7 @@ import io.raceproof.protocol.finding.Verdict;
 import io.raceproof.protocol.run.StoreState;
 import io.raceproof.replay.plan.CounterResult;
 import io.raceproof.replay.plan.Events;
+import io.raceproof.replay.plan.OutsideOrder;
 import io.raceproof.replay.plan.ReplayPlan;
 import io.raceproof.replay.schedule.RunContext;
 import io.raceproof.stores.api.Placeholder;
@@ -70,9 +71,11 @@ record AmbiguousCounters(RunContext context, Exploration.Options options) {
     Resource key = counter.cell().withoutField();
     CheckedCounter.Limit limit =
         new CheckedCounter.Limit(key, new BigDecimal(value), /* recorded= */ false);
+    // An order that only the slow increment's start suggests would put that increment first again.
+    RunContext unordered = context.withOutsideOrder(OutsideOrder.ofLikelyEdges(context.plan()));
     Exploration exploration =
         new Exploration(
-            ComparedSamples.assignCell(context, counter, value), options.withLimit(limit));
+            ComparedSamples.assignCell(unordered, counter, value), options.withLimit(limit));
     Verdict verdict = exploration.explore();
     return verdict.dismissesWitness() || exploration.lacksOnlyWork()
         ? Optional.empty()

@@ -31,6 +31,10 @@ import java.util.stream.Stream;
 record UncertainClocks(Duration uncertainty, Duration lead) {
   Verdict proveCandidate(Candidate recorded, Anomaly anomaly, Path configuration)
       throws IOException {
+    return proveUnchanged(createUncertainCandidate(recorded, anomaly), configuration);
+  }
+
+  static Verdict proveUnchanged(Candidate candidate, Path configuration) throws IOException {
     Path root = Path.of(System.getProperty("raceproof.root"));
     Path agentJar = root.resolve("agent/target/raceproof-agent.jar");
     String classPath = System.getProperty("java.class.path");
@@ -43,7 +47,7 @@ record UncertainClocks(Duration uncertainty, Duration lead) {
     try (Sandbox sandbox =
         new Sandbox(SandboxOptions.createDefault(agentJar).withUnisolatedFallback(entry -> true))) {
       return sandbox.proveCandidate(
-          createUncertainCandidate(recorded, anomaly),
+          candidate,
           new ConfigurationSource(
                   configuration, new LocalCatalog(configuration.resolveSibling("catalog")))
               .getConfiguration());
