@@ -161,12 +161,32 @@ public final class OutsideOrder {
    * {@code late}.
    */
   private boolean isCertainlyOrdered(Event early, Event late, List<Event> received) {
+    Event firstStatement = findFirstStatement(late, received);
     return received.stream()
-        .filter(input -> Events.precedes(input, late))
+        .filter(input -> Events.precedes(input, firstStatement))
         .flatMap(input -> listEdges(input).stream())
         .anyMatch(
             edge ->
                 (edge.certain || isResponse(edge.output)) && precedesOutput(early, edge.output));
+  }
+
+  /**
+   * A commit has the accesses of its transaction's writes, which selected their rows earlier.
+   * Returns the first statement that may be such a write, or else {@code command}.
+   */
+  private static Event findFirstStatement(Event command, List<Event> actorEvents) {
+    return actorEvents.stream()
+        .filter(
+            statement ->
+                statement.kind() == EventKind.COMMAND
+                    && statement.accesses().isEmpty()
+                    && statement.operation().protocol().isDatabase()
+                    && statement.operation().protocol() == command.operation().protocol()
+                    && statement.origin().equals(command.origin())
+                    && Events.isWrite(command)
+                    && Events.precedes(statement, command))
+        .min(Events.BY_START)
+        .orElse(command);
   }
 
   private static boolean precedesOutput(Event event, Event output) {

@@ -72,6 +72,20 @@ class OutsideOrderTest {
   }
 
   @Test
+  void leavesTransactionUnorderedIfOneOfItsWritesPrecedesTheReply() {
+    for (boolean writesFirst : List.of(true, false)) {
+      TraceBuilder first = new TraceBuilder(1, 100, 160).addCommit(150, "lines:7");
+      TraceBuilder second = new TraceBuilder(2, 101, 400);
+      if (writesFirst) {
+        second.addUncommittedWrite(110);
+      }
+      second.addCall(200, 250, "/tax", "360").addUncommittedWrite(260).addCommit(300, "lines:7");
+
+      assertThat(ordersAllConflicts(first, second)).isEqualTo(!writesFirst);
+    }
+  }
+
+  @Test
   void leavesOverlappingRequestsUnordered() {
     ReplayPlan plan =
         TraceBuilder.planPair(createUpdate(1, 100, 9), createUpdate(2, 110, 9), Declarations.NONE);

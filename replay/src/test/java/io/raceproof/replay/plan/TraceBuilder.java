@@ -164,6 +164,27 @@ public final class TraceBuilder {
         Label.of(StepPath.DETACHED_STEP, 1), micros, type, key, ValueSummary.ofNumber(value));
   }
 
+  /** Adds a SQL statement whose accesses its transaction's commit will have. */
+  TraceBuilder addUncommittedWrite(long micros) {
+    return addStatement(micros, List.of());
+  }
+
+  TraceBuilder addCommit(long micros, String key) {
+    Resource resource = new Resource(STORE, key, "");
+    return addStatement(
+        micros,
+        List.of(
+            new Access(resource, AccessType.WRITE, ValueSummary.UNKNOWN, ValueSummary.UNKNOWN)));
+  }
+
+  private TraceBuilder addStatement(long micros, List<Access> accesses) {
+    return addEvent(
+        EventKind.COMMAND,
+        new Position(traceId, clock.nextLabel(), startMicros, micros, micros + 1),
+        new Operation(Protocol.SQL, STORE, Bytes.EMPTY, Bytes.EMPTY, Completion.REPLIED),
+        accesses);
+  }
+
   private TraceBuilder addCommand(
       Label label, long micros, AccessType type, String key, ValueSummary summary) {
     ValueSummary before = type.isWrite() ? ValueSummary.UNKNOWN : summary;
