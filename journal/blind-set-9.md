@@ -54,4 +54,19 @@ The last three used a temporary copy of the harness. Its delays did not reach Hi
 
 ## First score
 
-Not scored yet.
+`a5d37089` ran once in four shards of eight cores, beside other runs, and every queue drained within 22 minutes. [Accuracy](../docs/accuracy.md#flows-written-without-sight-of-the-detector) has the totals.
+Two fixes followed it: one for [a counter's start value](bugs/ambiguous-counter-seed.md), and one that this score prompted.
+
+| Clients call | Bugs | Reproduced | Reported |
+|---|---|---|---|
+| Through four proxies | 26 | 24 | 8 |
+| Directly | 12 | 10 | 3 |
+
+| Missed bug | Verdict | Cause |
+|---|---|---|
+| `draftrebuild` | **`refuted`** | [A blocked statement counted as later](bugs/blocked-statement-taken-for-later.md). Fixed since |
+| `pagedincrease` | **`refuted`** | Not examined. An `UPDATE` pages by `OFFSET` in a subquery, and the recording shows none of its rows, which may leave the seed without them |
+| `cumulativeack` | `inconclusive` | The seed had two rows with one primary key |
+| `prepaidlookup` | `inconclusive` | The recording lacks a column |
+
+None of the 23 anomalies on bugs was a vetoed or unwitnessed proof at its end: no proof covers them. Under `likely`, the correct `smallchargetab` and `keyescrow` would be reported.

@@ -5,8 +5,8 @@ The table has the bugs that were known at `16e159c7`, and all that were found in
 
 | State | Meaning | Rows |
 |---|---|---|
-| Fixed | The named test guards the fix | 297 |
-| Open | The named test or case is expected to fail, and a named command has shown the bug. A bug that is partly fixed is open, with what remains | 234 |
+| Fixed | The named test guards the fix | 298 |
+| Open | The named test or case is expected to fail, and a named command has shown the bug. A bug that is partly fixed is open, with what remains | 235 |
 | No possible fix | A journal entry shows that | 3 |
 | Scope | A [limit](../docs/limits.md) that breaks no promise | 11 |
 
@@ -576,6 +576,8 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | check-26 | An accepted oversell covers an overdrawn wallet or a coupon's second use in the same race | Open | `open/stores/accepted-oversell` | [accepted-oversell-covers-a-second-harm](bugs/accepted-oversell-covers-a-second-harm.md) |
 | check-27 | A correct cache whose reader bypasses a stale copy is reported | Fixed | `RecoveringReaderTest`, `finds/stores/bypassed-copy` | A regression of the fix for repairs-13. [stale-document-with-a-right-field](bugs/stale-document-with-a-right-field.md) |
 | check-28 | A token of under 20 characters, or a UUID, stays in clear as a field of a Redis hash | Open | None | What the fix for stores-13 leaves. [secrets-behind-an-indirect-name](bugs/secrets-behind-an-indirect-name.md) |
+| check-29 | A transaction whose blocked `DELETE` misses the other's inserts is `refuted` | Fixed | `OutsideOrderTest` | [blocked-statement-taken-for-later](bugs/blocked-statement-taken-for-later.md) |
+| check-30 | An `UPDATE` that pages by `OFFSET` beside an insert is `refuted` | Open | `corpus/verify --set 9 --flows pagedincrease` | [Blind set 9](blind-set-9.md#first-score). Not examined |
 
 ## Leads
 
