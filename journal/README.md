@@ -161,6 +161,7 @@ Each entry records one design decision or measurement: the problem, the options 
 - [The second peak's measurements](second-peak-measurements.md)
 - [The fourth peak's measurements](fourth-peak-measurements.md)
 - [Where the time goes](where-time-goes.md)
+- [Checks after the last fixes](final-checks.md)
 - [Checking the promises on real processes](fault-testing.md)
 - [Recorded requests under faults, at 06eb342d](recorded-requests.md)
 - [An independent check of the agent](agent-independent-check.md)

@@ -6,11 +6,11 @@ The table has the bugs that were known at `16e159c7`, and all that were found in
 | State | Meaning | Rows |
 |---|---|---|
 | Fixed | The named test guards the fix | 298 |
-| Open | The named test or case is expected to fail, and a named command has shown the bug. A bug that is partly fixed is open, with what remains | 235 |
+| Open | The named test or case is expected to fail, and a named command has shown the bug. A bug that is partly fixed is open, with what remains | 236 |
 | No possible fix | A journal entry shows that | 3 |
 | Scope | A [limit](../docs/limits.md) that breaks no promise | 11 |
 
-81 open rows have no failing test, case or command: those whose test is "None", T6, whose tests pass, and W1 and W5, whose commands have not run. 26 of them are W rows: gaps in the checks, and single failures that did not recur. Some rows are duplicates, and the README's [known issues](../README.md#known-issues) merge them.
+82 open rows have no failing test, case or command: those whose test is "None", T6, whose tests pass, and W1 and W5, whose commands have not run. 26 of them are W rows: gaps in the checks, and single failures that did not recur. Some rows are duplicates, and the README's [known issues](../README.md#known-issues) merge them.
 
 | Ids | Origin |
 |---|---|
@@ -578,6 +578,7 @@ The flows of incidents-4 and incidents-5 were kept back as unseen checks.
 | check-28 | A token of under 20 characters, or a UUID, stays in clear as a field of a Redis hash | Open | None | What the fix for stores-13 leaves. [secrets-behind-an-indirect-name](bugs/secrets-behind-an-indirect-name.md) |
 | check-29 | A transaction whose blocked `DELETE` misses the other's inserts is `refuted` | Fixed | `OutsideOrderTest` | [blocked-statement-taken-for-later](bugs/blocked-statement-taken-for-later.md) |
 | check-30 | An `UPDATE` that pages by `OFFSET` beside an insert is `refuted` | Open | `corpus/verify --set 9 --flows pagedincrease` | [Blind set 9](blind-set-9.md#first-score). Not examined |
+| check-31 | A leader that is cut off answers with a stale list for seconds | Open | None | [stale-read-of-a-cut-off-leader](bugs/stale-read-of-a-cut-off-leader.md) |
 
 ## Leads
 
