@@ -12,4 +12,4 @@
 - **How it showed:** The flow was `refuted` again, once in two runs of set 6. Its candidate was gone, so a recorded one was replayed with random times that fit its results. Five of 21 were `refuted`, all with an `INCR` that was sent before the other request started.
 - **Cause:** The repeated search had the right start value, but kept the order "the `INCR`, then the other request", which only a write in flight suggests. The search without such orders had the wrong start value. Neither combined both.
 - **Fix:** The repeated search omits those orders. The five are `inconclusive`, and none of 78 further draws was `refuted`: 40 were reproduced.
-- **Test:** `SlowIncrementIT`, which gave `refuted` before.
+- **Test:** `SlowIncrementIT`, which gave `refuted` before. Its first version moved the start by only 100 ms, and under load got the other `inconclusive` reason, because the seed was then right.

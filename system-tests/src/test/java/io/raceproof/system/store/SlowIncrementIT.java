@@ -18,7 +18,8 @@ import redis.clients.jedis.Jedis;
 
 /** An increment that is sent first and executes second does not clear a race. */
 class SlowIncrementIT extends VerdictFixture {
-  private static final long LEAD_MICROS = 100_000;
+  /** The seed follows the commands' midpoints, so this exceeds any delay between the requests. */
+  private static final long LEAD_MICROS = 20_000_000;
 
   @Test
   void raceIsUndecidedIfItsLaterIncrementWasSentFirst() throws Exception {
